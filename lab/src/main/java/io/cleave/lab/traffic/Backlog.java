@@ -8,10 +8,12 @@ import io.cleave.lab.history.Entry;
 import io.cleave.lab.history.HistoryWriter;
 import io.cleave.lab.history.LabClock;
 import io.cleave.lab.workload.Workload;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
@@ -19,12 +21,12 @@ import org.apache.kafka.clients.consumer.RoundRobinAssignor;
 
 /** Further topics in the first hot partition, which are filled before the traffic, and a stock group that catches up on them during it. */
 final class Backlog implements AutoCloseable {
-    private static final int RECORD_BYTES = 1000;
+    static final int RECORD_BYTES = 1000;
 
     private final Workload.Traffic traffic;
     private final Endpoints endpoints;
     private final HistoryWriter history;
-    private final Payloads payloads;
+    private final byte[] noise = new byte[1 << 16];
     private final int neighbour;
     private final List<String> topics;
     private final List<BacklogReader> members = new ArrayList<>();
@@ -33,7 +35,7 @@ final class Backlog implements AutoCloseable {
         this.endpoints = endpoints;
         this.history = history;
         traffic = workload.traffic();
-        payloads = new Payloads(workload.seed());
+        new SplittableRandom(workload.seed()).nextBytes(noise);
         neighbour = plan.own(0, plan.initial()).findFirst().orElse(0);
         topics = IntStream.range(
                         0,
@@ -100,8 +102,18 @@ final class Backlog implements AutoCloseable {
         return Math.max(1, traffic.backlog().megabytes() * 1_000_000L / RECORD_BYTES / topics.size());
     }
 
-    byte[] valueAt(int topic, long offset) {
-        return payloads.make(topic, offset, RECORD_BYTES);
+    private byte[] valueAt(int topic, long offset) {
+        return write(topic, offset, ByteBuffer.allocate(RECORD_BYTES)).array();
+    }
+
+    /** Readers use one buffer again and again, since their garbage would pause the writers in this process. */
+    ByteBuffer write(int topic, long offset, ByteBuffer value) {
+        int from = (int) ((offset * 31 + topic) % (noise.length - RECORD_BYTES));
+        return value.clear()
+                .putInt(topic)
+                .putLong(offset)
+                .put(noise, from, value.remaining())
+                .flip();
     }
 
     void note(Entry.CaughtUp progress) {

@@ -4,8 +4,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.cleave.lab.history.Entry;
 import io.cleave.lab.history.LabClock;
 import io.cleave.lab.os.Threads;
+import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,7 +16,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.WakeupException;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 
 /**
  * One member of the {@link Backlog}'s group. It checks every byte, and begins again whenever it has nearly caught up, so that it is behind
@@ -36,9 +36,10 @@ final class BacklogReader implements ConsumerRebalanceListener, AutoCloseable {
     }
 
     private final Backlog backlog;
-    private final KafkaConsumer<byte[], byte[]> consumer;
+    private final KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
     private final Thread thread = Threads.named("stock-client-backlog").newThread(this::run);
     private final Map<TopicPartition, Place> places = new HashMap<>();
+    private final ByteBuffer expected = ByteBuffer.allocate(Backlog.RECORD_BYTES);
     private volatile int topics;
     private volatile long from = Long.MAX_VALUE;
     private volatile long until;
@@ -51,7 +52,7 @@ final class BacklogReader implements ConsumerRebalanceListener, AutoCloseable {
 
     BacklogReader(Backlog backlog, Map<String, Object> settings) {
         this.backlog = backlog;
-        consumer = new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+        consumer = new KafkaConsumer<>(settings, new ByteBufferDeserializer(), new ByteBufferDeserializer());
         consumer.subscribe(backlog.topics(), this);
         thread.start();
     }
@@ -110,13 +111,13 @@ final class BacklogReader implements ConsumerRebalanceListener, AutoCloseable {
         backlog.note(new Entry.CaughtUp(records, Math.max(longestGap, now - servedAt), longestTopicGap, now));
     }
 
-    private void take(ConsumerRecords<byte[], byte[]> polled) {
+    private void take(ConsumerRecords<ByteBuffer, ByteBuffer> polled) {
         long now = LabClock.now();
         for (TopicPartition partition : polled.partitions()) {
             Place place = Objects.requireNonNull(places.get(partition));
             for (var read : polled.records(partition)) {
                 if (read.offset() != place.offset
-                        || !Arrays.equals(read.value(), backlog.valueAt(place.topic, place.offset))) {
+                        || !backlog.write(place.topic, place.offset, expected).equals(read.value())) {
                     throw new IllegalStateException(
                             "%s has a wrong record for offset %d".formatted(partition, place.offset));
                 }

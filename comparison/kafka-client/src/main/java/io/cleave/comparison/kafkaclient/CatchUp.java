@@ -41,6 +41,7 @@ public final class CatchUp {
     /** A producer spends CPU on every topic that it knows, so one couldn't fill thousands in good time. */
     private static final int PRODUCERS = 6;
 
+    private static final int BROKERS = Boolean.getBoolean("gateway") ? 1 : 3;
     private static final int LIVE_RATE = 5000;
     private static final int LIVE_SECONDS = 4;
 
@@ -115,8 +116,8 @@ public final class CatchUp {
         List<NewTopic> some = new ArrayList<>();
         try (Admin admin = Admin.create(access.settings())) {
             Await.until(
-                    "three servers are up",
-                    () -> admin.describeCluster().nodes().get().size() >= 3);
+                    "the servers are up",
+                    () -> admin.describeCluster().nodes().get().size() >= BROKERS);
             for (int topic = 0; topic < topics; topic++) {
                 for (int partition = 0; partition < width; partition++) {
                     partitions.add(new TopicPartition(name + topic, partition));
@@ -133,6 +134,7 @@ public final class CatchUp {
 
     private Backlog fill(List<TopicPartition> partitions, int megabytes, int batchBytes) throws Exception {
         long each = megabytes * 1_000_000L / RECORD_BYTES / partitions.size();
+        long began = System.nanoTime();
         int producers = Math.min(PRODUCERS, partitions.size());
         List<Future<?>> filling = new ArrayList<>();
         for (int i = 0; i < producers; i++) {
@@ -142,6 +144,7 @@ public final class CatchUp {
         for (Future<?> producer : filling) {
             producer.get();
         }
+        report("fill_mb_s", megabytes * 1e9 / (System.nanoTime() - began));
         return new Backlog(partitions, each * partitions.size());
     }
 

@@ -18,6 +18,7 @@ final class NextResponse implements AutoCloseable {
     private final Map<PartitionRef, PollResult> guesses = new HashMap<>();
     private final FetchedBytes fetched = new FetchedBytes(ByteBufAllocator.DEFAULT);
     private final MemoryPool pool;
+    private final RecordReader reader;
     private final CompletableFuture<Void> read;
     private int reservedBytes;
 
@@ -26,15 +27,22 @@ final class NextResponse implements AutoCloseable {
         this.pool = pool;
         this.reservedBytes = reservedBytes;
         expected.forEach(guess -> guesses.put(guess.cursor().partition(), guess));
-        read = new RecordReader(api.logs(), SystemClock.INSTANCE, api.aheadThreads(), fetched, reservedBytes)
-                .readElsewhere(expected);
+        reader = new RecordReader(api.logs(), SystemClock.INSTANCE, api.aheadThreads(), fetched, reservedBytes);
+        read = reader.readElsewhere(expected);
     }
 
     CompletableFuture<Void> read() {
         return read;
     }
 
-    /** Once it has been {@link #read}. It gives nothing, and returns false, unless most of it is wanted and nothing failed. */
+    /** Tells it that a fetch has come. False if that isn't worth waiting for it, as after a seek. */
+    boolean awaitFor(List<PollResult> backlogs) {
+        reader.isAwaited();
+        return backlogs.stream()
+                .anyMatch(topic -> topic.beginsLike(guesses.get(topic.cursor().partition())));
+    }
+
+    /** Once it has been {@link #read}. It gives nothing if anything failed. Returns whether most of it was wanted. */
     boolean giveTo(List<PollResult> backlogs, int maxBytes) {
         int bytes = PollResult.bytesOf(guesses.values());
         if (read.isCompletedExceptionally()
@@ -45,12 +53,11 @@ final class NextResponse implements AutoCloseable {
         List<PollResult> takers = backlogs.stream()
                 .filter(topic -> topic.isAnsweredBy(guesses.get(topic.cursor().partition())))
                 .toList();
-        boolean mostlyWanted =
-                2L * takers.stream().mapToInt(topic -> guessFor(topic).bytes()).sum() > bytes;
-        if (mostlyWanted) {
+        long wanted = takers.stream().mapToInt(topic -> guessFor(topic).bytes()).sum();
+        if (wanted > 0) {
             takers.forEach(topic -> topic.adopt(guessFor(topic)));
         }
-        return mostlyWanted;
+        return 2 * wanted > bytes;
     }
 
     /** This also stops a read that is under way. */

@@ -210,7 +210,7 @@ final class Poll {
     }
 
     private void adoptThenRead(List<PollResult> backlogs, long startNanos) {
-        NextResponse next = ahead.take();
+        NextResponse next = ahead.takeFor(backlogs);
         if (next == null) {
             readReserved(backlogs, startNanos);
             return;

@@ -200,6 +200,10 @@ final class PollResult {
         nextOffset = first + count;
     }
 
+    boolean beginsLike(@Nullable PollResult other) {
+        return other != null && other.offset == offset;
+    }
+
     /** Whether a read of this topic could give just what an earlier read of it gave. */
     boolean isAnsweredBy(@Nullable PollResult earlier) {
         return earlier != null

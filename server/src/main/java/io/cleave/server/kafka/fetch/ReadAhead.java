@@ -60,7 +60,15 @@ final class ReadAhead {
 
     /** The caller closes it, and says whether it {@link #wasOfUse}. */
     @Nullable
-    NextResponse take() {
+    NextResponse takeFor(List<PollResult> backlogs) {
+        if (next != null && !next.awaitFor(backlogs)) {
+            drop();
+            wasOfUse(false);
+        }
+        return take();
+    }
+
+    private @Nullable NextResponse take() {
         NextResponse taken = next;
         next = null;
         if (expiry != null) {

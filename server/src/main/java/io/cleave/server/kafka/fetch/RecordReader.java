@@ -38,6 +38,11 @@ final class RecordReader {
     /** On slow storage a response is cut short after about this long, or its reader would take the node for dead. */
     private static final long TIME_BUDGET_NANOS = Duration.ofSeconds(2).toNanos();
 
+    /** A large response is sent as it is once its reader has waited so long, unless finding its batches took longer. */
+    private static final long AWAITED_NANOS = Duration.ofMillis(25).toNanos();
+
+    private static final int LARGE_BYTES = 2 << 20;
+
     /** Reads that were made together fail together, so hearing of this many takes no longer than of one. */
     private static final int LATE_FAILURES = 8;
 
@@ -54,7 +59,10 @@ final class RecordReader {
     private final long startedAtNanos;
     private final List<PollResult> expired = new ArrayList<>();
 
+    private volatile long awaitedFromNanos;
+    private long locatedAtNanos;
     private int limitBytes;
+    private int adoptedBytes;
     private int keptBytes;
     private long wastedBytes;
     private int lateFailures;
@@ -67,6 +75,7 @@ final class RecordReader {
         this.memory = memory;
         this.maxBytes = maxBytes;
         startedAtNanos = clock.nanos();
+        awaitedFromNanos = startedAtNanos;
     }
 
     /** Completes on the given thread, or at once. A topic that can't be read gets its own error. */
@@ -76,10 +85,16 @@ final class RecordReader {
 
     /** The same, for a caller that isn't on the given thread. Only this call touches the topics' cursors. */
     CompletableFuture<Void> readElsewhere(List<PollResult> backlogs) {
+        awaitedFromNanos = startedAtNanos + TIME_BUDGET_NANOS;
         CompletableFuture<Void> start = new CompletableFuture<>();
         CompletableFuture<Void> read = read(backlogs, start);
         thread.execute(() -> start.complete(null));
         return read;
+    }
+
+    /** The fetch has come for which it was told to {@link #readElsewhere}. */
+    void isAwaited() {
+        awaitedFromNanos = clock.nanos();
     }
 
     private CompletableFuture<Void> read(List<PollResult> backlogs, CompletableFuture<Void> start) {
@@ -91,6 +106,7 @@ final class RecordReader {
                         .add(topic);
             }
         }
+        adoptedBytes = keptBytes;
         CompletableFuture<Void> all = start;
         for (Map.Entry<Turn, List<PollResult>> turn : turns.entrySet()) {
             boolean leavesRoom = turn.getKey() == Turn.URGENT && turns.containsKey(Turn.BEHIND);
@@ -146,6 +162,7 @@ final class RecordReader {
 
     private CompletableFuture<Void> readLocated(
             List<PollResult> topics, Shares shares, List<CompletableFuture<List<BatchPlace>>> places) {
+        locatedAtNanos = clock.nanos();
         List<BatchPass.Run> runs = new ArrayList<>(places.size());
         List<Taker> copied = new ArrayList<>();
         for (int i = 0; i < places.size(); i++) {
@@ -194,7 +211,11 @@ final class RecordReader {
     }
 
     private boolean isLate() {
-        return clock.nanos() - startedAtNanos > TIME_BUDGET_NANOS;
+        long now = clock.nanos();
+        return now - startedAtNanos > TIME_BUDGET_NANOS
+                || (keptBytes - adoptedBytes >= LARGE_BYTES
+                        && now - awaitedFromNanos > AWAITED_NANOS
+                        && now - locatedAtNanos > locatedAtNanos - startedAtNanos);
     }
 
     /** However the first ends. */

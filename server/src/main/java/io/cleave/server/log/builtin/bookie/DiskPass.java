@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +31,7 @@ final class DiskPass implements Runnable {
     /** The same, if its blocks would first have to be brought into the page cache, which is neither paced nor done side by side. */
     private static final int DENSE_WHEN_COLD = 32;
 
+    private static final int NEAR_BYTES = 1 << 20;
     private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
     /** What all passes over one disk share. */
@@ -94,6 +96,7 @@ final class DiskPass implements Runnable {
             Stop stop = stops.element();
             CompletableFuture<Void> load = parts.prefetcher().loadOf(stop.key());
             if (load != null) {
+                hastenNextStops();
                 return load;
             }
             deliver(stop, visit);
@@ -103,6 +106,15 @@ final class DiskPass implements Runnable {
             }
         }
         return null;
+    }
+
+    private void hastenNextStops() {
+        long bytes = 0;
+        for (Iterator<Stop> next = stops.iterator(); next.hasNext() && bytes < NEAR_BYTES; ) {
+            Stop stop = next.next();
+            parts.prefetcher().hasten(stop.key());
+            bytes += stop.bytes();
+        }
     }
 
     private void deliver(Stop stop, ReadAheadBuffer visit) throws IOException {
@@ -185,7 +197,7 @@ final class DiskPass implements Runnable {
         if (span != null
                 && span.bytes() <= EntryCache.SLAB_BYTES
                 && !parts.prefetcher().isSwamped()) {
-            parts.prefetcher().load(span, plannedBytes);
+            parts.prefetcher().load(span, plannedBytes + (order.wanted() == 0 ? allowanceBytes : 0));
         }
         span = null;
     }

@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,15 +30,40 @@ final class Prefetcher implements AutoCloseable {
     /** Orders the queue, so that what one reader waits for passes what others read ahead. */
     private static final int NANOS_PER_BYTE_AHEAD = 16;
 
-    private record Load(long dueAtNanos, Runnable work) implements Runnable, Comparable<Load> {
+    /** A load may be in the queue several times, and is done at its first turn. */
+    private record Turn(long dueAtNanos, Runnable load) implements Runnable, Comparable<Turn> {
         @Override
         public void run() {
-            work.run();
+            load.run();
         }
 
         @Override
-        public int compareTo(Load other) {
+        public int compareTo(Turn other) {
             return Long.signum(dueAtNanos - other.dueAtNanos);
+        }
+    }
+
+    private final class Load implements Runnable {
+        final CompletableFuture<Void> ended = new CompletableFuture<>();
+        final AtomicBoolean begun = new AtomicBoolean();
+        final AtomicBoolean hastened = new AtomicBoolean();
+        final EntrySpan span;
+
+        Load(EntrySpan span) {
+            this.span = span;
+        }
+
+        @Override
+        public void run() {
+            if (begun.getAndSet(true)) {
+                return;
+            }
+            try {
+                read(span);
+            } finally {
+                span.places().forEach(place -> loading.remove(keyOf(place), this));
+                ended.complete(null);
+            }
         }
     }
 
@@ -46,7 +72,7 @@ final class Prefetcher implements AutoCloseable {
     private final EntryCache cache;
     private final ReadPace pace;
     private final ThreadPoolExecutor threads;
-    private final Map<EntryKey, CompletableFuture<Void>> loading = new ConcurrentHashMap<>();
+    private final Map<EntryKey, Load> loading = new ConcurrentHashMap<>();
 
     Prefetcher(EntryStore store, RecordCutter cutter, EntryCache cache, int requestsAtOnce) {
         this.store = store;
@@ -66,22 +92,24 @@ final class Prefetcher implements AutoCloseable {
 
     /** @param aheadBytes how much its reader has to get through first */
     void load(EntrySpan span, long aheadBytes) {
-        CompletableFuture<Void> ended = new CompletableFuture<>();
-        span.places().forEach(place -> loading.put(keyOf(place), ended));
-        threads.execute(new Load(System.nanoTime() + aheadBytes * NANOS_PER_BYTE_AHEAD, () -> {
-            try {
-                read(span);
-            } finally {
-                span.places().forEach(place -> loading.remove(keyOf(place), ended));
-                ended.complete(null);
-            }
-        }));
+        Load load = new Load(span);
+        span.places().forEach(place -> loading.put(keyOf(place), load));
+        threads.execute(new Turn(System.nanoTime() + aheadBytes * NANOS_PER_BYTE_AHEAD, load));
+    }
+
+    /** For an entry that was far ahead when it was queued, and that a reader has now nearly reached. */
+    void hasten(EntryKey key) {
+        Load load = loading.get(key);
+        if (load != null && !load.begun.get() && !load.hastened.getAndSet(true)) {
+            threads.execute(new Turn(System.nanoTime(), load));
+        }
     }
 
     /** Completes when the attempt to load the entry ends. Null if there is none. */
     @Nullable
     CompletableFuture<Void> loadOf(EntryKey key) {
-        return loading.get(key);
+        Load load = loading.get(key);
+        return load == null ? null : load.ended;
     }
 
     /** Whether so much is queued that the disk must have stopped. */
