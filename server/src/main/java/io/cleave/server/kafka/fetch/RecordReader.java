@@ -99,19 +99,30 @@ final class RecordReader {
 
     private CompletableFuture<Void> read(List<PollResult> backlogs, CompletableFuture<Void> start) {
         Map<Turn, List<PollResult>> turns = new EnumMap<>(Turn.class);
+        boolean isTightWithoutSession = !backlogs.isEmpty()
+                && backlogs.get(0).cursor().session().id() == 0
+                && backlogs.stream().mapToDouble(Shares::mostBytesOf).sum() > maxBytes;
+        boolean isWide = backlogs.size() > Shares.FEW_TOPICS;
         for (PollResult topic : backlogs) {
             keptBytes += topic.bytes();
             if (!topic.hasAdopted()) {
-                turns.computeIfAbsent(topic.cursor().turn(startedAtNanos), absent -> new ArrayList<>())
+                // Without a session, nobody knows who has been passed over. Such clients put each topic first in turn.
+                boolean goesFirst = isTightWithoutSession
+                        && (turns.isEmpty() || (!isWide && topic.bytesBehind() < Shares.WORTHWHILE_BYTES));
+                turns.computeIfAbsent(
+                                goesFirst ? Turn.URGENT : topic.cursor().turn(startedAtNanos),
+                                absent -> new ArrayList<>())
                         .add(topic);
             }
         }
         adoptedBytes = keptBytes;
+        // One topic among many lies thinly in the log, so much of it would be slow to read.
+        int urgentBytes =
+                keptBytes + (maxBytes - keptBytes) / (isTightWithoutSession && isWide ? Shares.FEW_TOPICS : 2);
         CompletableFuture<Void> all = start;
         for (Map.Entry<Turn, List<PollResult>> turn : turns.entrySet()) {
             boolean leavesRoom = turn.getKey() == Turn.URGENT && turns.containsKey(Turn.BEHIND);
-            all = all.thenCompose(
-                    before -> takeTurn(turn.getValue(), leavesRoom ? (keptBytes + maxBytes) / 2 : maxBytes));
+            all = all.thenCompose(before -> takeTurn(turn.getValue(), leavesRoom ? urgentBytes : maxBytes));
         }
         return all.thenCompose(read -> findAborts(backlogs))
                 .thenCompose(read -> after(

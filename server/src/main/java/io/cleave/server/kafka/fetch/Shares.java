@@ -16,12 +16,12 @@ final class Shares {
     private static final int REFINEMENTS = 4;
 
     /** Each topic in a response costs the node and a stock consumer about as much as sending this does. */
-    private static final int WORTHWHILE_BYTES = 32 << 10;
+    static final int WORTHWHILE_BYTES = 32 << 10;
 
     /** Each further turn is a further pass over the same entries, which only the cache keeps from the disk. */
     private static final int MOST_TURNS = 4;
 
-    private static final int FEW_TOPICS = 64;
+    static final int FEW_TOPICS = 64;
 
     private final double fraction;
     private final double totalBytes;
@@ -50,13 +50,17 @@ final class Shares {
         double left = roomBytes;
         List<PollResult> chosen = new ArrayList<>();
         for (PollResult topic : topics) {
-            double wanted = Math.min(topic.maxBytes(), topic.bytesBehind());
+            double wanted = mostBytesOf(topic);
             if (wanted < each || left > 0 || chosen.size() < FEW_TOPICS) {
                 left -= Math.min(wanted, each);
                 chosen.add(topic);
             }
         }
         return chosen;
+    }
+
+    static double mostBytesOf(PollResult topic) {
+        return Math.min(topic.maxBytes(), topic.bytesBehind());
     }
 
     double bytesOf(PollResult topic) {

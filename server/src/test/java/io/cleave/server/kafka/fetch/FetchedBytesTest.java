@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cleave.core.topic.StoredBatch;
 import io.cleave.server.kafka.common.Batches;
+import io.cleave.server.kafka.wire.OffHeapRecords;
 import io.cleave.server.kafka.wire.Responses;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -35,6 +37,32 @@ class FetchedBytesTest {
             }
 
             assertThat(ServedBatches.of(batches, allocator).buffer()).isEqualTo(expected.flip());
+        }
+    }
+
+    @Test
+    void interleavedPartitionsKeepTheirOwnBytesHoweverWrongTheGuessesAre() {
+        List<OffHeapRecords> partitions =
+                Stream.generate(OffHeapRecords::new).limit(30).toList();
+        List<ByteBuffer> expected =
+                Stream.generate(() -> ByteBuffer.allocate(2 << 20)).limit(30).toList();
+        try (FetchedBytes memory = new FetchedBytes(allocator)) {
+            for (StoredBatch stored : batches(5000)) {
+                int to = random.nextInt(partitions.size());
+                memory.add(stored.offset(), ByteBuffer.wrap(stored.batch()), partitions.get(to), 6000L * to);
+                int at = expected.get(to).position();
+                expected.get(to)
+                        .put(stored.batch())
+                        .putLong(at, stored.offset())
+                        .putInt(at + Batches.LEADER_EPOCH, -1);
+            }
+
+            assertThat(partitions.stream()
+                            .map(records -> ServedBatches.parse(
+                                            ServedBatches.encode(ServedBatches.response(records), allocator))
+                                    .buffer()))
+                    .containsExactlyElementsOf(
+                            expected.stream().map(ByteBuffer::flip).toList());
         }
     }
 

@@ -14,10 +14,13 @@ import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RecordReaderTest implements Clock, Logs.Listener {
@@ -25,7 +28,7 @@ class RecordReaderTest implements Clock, Logs.Listener {
 
     private final MemoryLogs logs = new MemoryLogs();
     private final OwnLog log = new OwnLog(1, logs.open(1, this), this, Duration.ZERO);
-    private final Session session = new Session(1, true, false, new Watches(), Runnable::run);
+    private Session session = new Session(1, true, false, new Watches(), Runnable::run);
     private final FetchedBytes memory = new FetchedBytes(ByteBufAllocator.DEFAULT);
     private long nanos;
     private long nanosPerLook;
@@ -52,6 +55,62 @@ class RecordReaderTest implements Clock, Logs.Listener {
         read(findings, 2 << 20);
 
         assertThat(findings).allMatch(finding -> bytesOf(finding) == finding.backlog() * BATCH_BYTES);
+    }
+
+    @Test
+    void manyTopicsThatAreFarBehindTakeTurnsAndOneThatKeepsUpWaitsForNone() {
+        List<PollResult> findings =
+                IntStream.range(0, 400).mapToObj(i -> behind("t" + i, 100)).toList();
+        Set<SessionCursor> served = new HashSet<>();
+
+        for (int turn = 0; turn < 4; turn++) {
+            PollResult live = behind("live", 1);
+            live.cursor()
+                    .reported(
+                            new PollResult(live.cursor(), Topic.created("live").view()));
+            read(Stream.concat(findings.stream(), Stream.of(live)).toList(), 1 << 20);
+
+            assertThat(live.hasRecords()).isTrue();
+            assertThat(findings)
+                    .filteredOn(PollResult::hasRecords)
+                    .hasSizeBetween(100, 110)
+                    .allMatch(topic -> topic.batches() > 10);
+            findings.stream().filter(PollResult::hasRecords).forEach(topic -> served.add(topic.cursor()));
+            findings = PollResult.restOf(findings);
+        }
+        assertThat(served).hasSize(400);
+    }
+
+    @Test
+    void aLargeResponseLeavesEarlyIfItsReaderHasWaited() {
+        List<PollResult> findings = IntStream.range(0, 12)
+                .mapToObj(i -> behind("t" + i, 10, 100_000))
+                .toList();
+        nanosPerLook = Duration.ofMillis(1).toNanos();
+
+        read(findings, 16 << 20);
+
+        assertThat(PollResult.bytesOf(findings)).isBetween(2 << 20, 4 << 20);
+    }
+
+    /** Its node can't know for how long a topic has been passed over, so such a client puts each first in turn. */
+    @Test
+    void withoutASessionTheFirstTopicIsServedHoweverFarBehindTheOthersAre() {
+        session = new Session(0, false, false, new Watches(), Runnable::run);
+        for (int count : new int[] {4, 100}) {
+            List<PollResult> findings = new ArrayList<>(IntStream.range(0, count)
+                    .mapToObj(i -> behind("t" + i, 4000 / count))
+                    .toList());
+            findings.add(0, behind("newer", 100));
+            findings.add(behind("live", 1));
+
+            read(findings, 1 << 20);
+
+            assertThat(findings.get(0).hasRecords()).isTrue();
+            if (count == 4) {
+                assertThat(findings.get(count + 1).hasRecords()).isTrue();
+            }
+        }
     }
 
     @Test

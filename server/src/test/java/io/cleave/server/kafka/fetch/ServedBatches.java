@@ -25,8 +25,16 @@ public final class ServedBatches {
     static MemoryRecords of(List<StoredBatch> batches, ByteBufAllocator allocator) {
         ByteBuf encoded;
         try (FetchedBytes memory = new FetchedBytes(allocator)) {
-            encoded = Responses.encode(allocator::directBuffer, 1, response(batches, memory), VERSION);
+            encoded = encode(response(batches, memory), allocator);
         }
+        return parse(encoded);
+    }
+
+    static ByteBuf encode(FetchResponseData response, ByteBufAllocator allocator) {
+        return Responses.encode(allocator::directBuffer, 1, response, VERSION);
+    }
+
+    static MemoryRecords parse(ByteBuf encoded) {
         ByteBuffer body = ByteBuffer.wrap(ByteBufUtil.getBytes(encoded.skipBytes(2 * Integer.BYTES)));
         encoded.release();
         return (MemoryRecords) new FetchResponseData(new ByteBufferAccessor(body), VERSION)
@@ -40,6 +48,10 @@ public final class ServedBatches {
     static FetchResponseData response(List<StoredBatch> batches, FetchedBytes memory) {
         OffHeapRecords records = new OffHeapRecords();
         batches.forEach(stored -> memory.add(stored.offset(), ByteBuffer.wrap(stored.batch()), records));
+        return response(records);
+    }
+
+    static FetchResponseData response(OffHeapRecords records) {
         return new FetchResponseData()
                 .setResponses(List.of(new FetchResponseData.FetchableTopicResponse()
                         .setPartitions(List.of(new FetchResponseData.PartitionData().setRecords(records)))));
