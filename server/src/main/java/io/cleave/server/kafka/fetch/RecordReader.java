@@ -25,7 +25,9 @@ import java.util.function.Supplier;
 final class RecordReader {
     /** In the order in which they are read. */
     enum Turn {
-        /** Its reader keeps up with it, or has had nothing of it for too long. */
+        /** Its reader keeps up with it. */
+        CURRENT,
+        /** Its reader has had nothing of it for too long. */
         URGENT,
         BEHIND,
         /** Its last read failed, and another may take seconds to fail too. */
@@ -117,12 +119,15 @@ final class RecordReader {
         }
         adoptedBytes = keptBytes;
         // One topic among many lies thinly in the log, so much of it would be slow to read.
-        int urgentBytes =
-                keptBytes + (maxBytes - keptBytes) / (isTightWithoutSession && isWide ? Shares.FEW_TOPICS : 2);
+        int parts = isTightWithoutSession && isWide ? Shares.FEW_TOPICS : 2;
         CompletableFuture<Void> all = start;
         for (Map.Entry<Turn, List<PollResult>> turn : turns.entrySet()) {
-            boolean leavesRoom = turn.getKey() == Turn.URGENT && turns.containsKey(Turn.BEHIND);
-            all = all.thenCompose(before -> takeTurn(turn.getValue(), leavesRoom ? urgentBytes : maxBytes));
+            boolean leavesRoom = turns.keySet().stream()
+                    .anyMatch(other -> other.compareTo(turn.getKey()) > 0 && other != Turn.DOUBTFUL);
+            all = all.thenCompose(before -> takeTurn(
+                    turn.getKey(),
+                    turn.getValue(),
+                    leavesRoom ? keptBytes + (maxBytes - keptBytes) / parts : maxBytes));
         }
         return all.thenCompose(read -> findAborts(backlogs))
                 .thenCompose(read -> after(
@@ -142,14 +147,16 @@ final class RecordReader {
                 () -> DONE);
     }
 
-    private CompletableFuture<Void> takeTurn(List<PollResult> topics, int limit) {
+    private CompletableFuture<Void> takeTurn(Turn turn, List<PollResult> topics, int limit) {
         limitBytes = limit;
         full = keptBytes > 0 && (keptBytes >= limit || isLate());
         if (full) {
             return DONE;
         }
         List<PollResult> chosen = Shares.whoseTurnItIs(topics, limit - keptBytes);
-        return locate(chosen, new Shares(chosen, limit - keptBytes), new ArrayList<>());
+        // With smaller shares there is room for all of them, so log order passes none over again.
+        long sharedBytes = (limit - keptBytes) / (turn == Turn.URGENT && limit < maxBytes ? 2 : 1);
+        return locate(chosen, new Shares(chosen, sharedBytes), new ArrayList<>());
     }
 
     private CompletableFuture<Void> locate(

@@ -188,7 +188,10 @@ final class SessionCursor {
         if (failed) {
             return waited < RETRY_NANOS ? RecordReader.Turn.DOUBTFUL : RecordReader.Turn.URGENT;
         }
-        return offset == reportedEnd || waited > PATIENCE_NANOS ? RecordReader.Turn.URGENT : RecordReader.Turn.BEHIND;
+        if (offset == reportedEnd) {
+            return RecordReader.Turn.CURRENT;
+        }
+        return waited > PATIENCE_NANOS ? RecordReader.Turn.URGENT : RecordReader.Turn.BEHIND;
     }
 
     /** Whether the client would learn anything from this. A live reader has no use for the end of a quiet topic. */

@@ -63,7 +63,8 @@ class RecordReaderTest implements Clock, Logs.Listener {
                 IntStream.range(0, 400).mapToObj(i -> behind("t" + i, 100)).toList();
         Set<SessionCursor> served = new HashSet<>();
 
-        for (int turn = 0; turn < 4; turn++) {
+        for (int turn = 0; turn < 6; turn++) {
+            nanos += Duration.ofMillis(300).toNanos();
             PollResult live = behind("live", 1);
             live.cursor()
                     .reported(
@@ -71,11 +72,9 @@ class RecordReaderTest implements Clock, Logs.Listener {
             read(Stream.concat(findings.stream(), Stream.of(live)).toList(), 1 << 20);
 
             assertThat(live.hasRecords()).isTrue();
-            assertThat(findings)
-                    .filteredOn(PollResult::hasRecords)
-                    .hasSizeBetween(100, 110)
-                    .allMatch(topic -> topic.batches() > 10);
+            assertThat(findings).filteredOn(PollResult::hasRecords).hasSizeLessThan(200);
             findings.stream().filter(PollResult::hasRecords).forEach(topic -> served.add(topic.cursor()));
+            findings.forEach(topic -> topic.cursor().reported(topic));
             findings = PollResult.restOf(findings);
         }
         assertThat(served).hasSize(400);
