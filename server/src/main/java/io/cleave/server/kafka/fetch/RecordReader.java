@@ -155,7 +155,7 @@ final class RecordReader {
         }
         List<PollResult> chosen = Shares.whoseTurnItIs(topics, limit - keptBytes);
         // With smaller shares there is room for all of them, so log order passes none over again.
-        long sharedBytes = (limit - keptBytes) / (turn == Turn.URGENT && limit < maxBytes ? 2 : 1);
+        int sharedBytes = (limit - keptBytes) / (turn == Turn.URGENT && limit < maxBytes ? 2 : 1);
         return locate(chosen, new Shares(chosen, sharedBytes), new ArrayList<>());
     }
 
