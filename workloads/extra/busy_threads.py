@@ -45,11 +45,15 @@ class BusyThreads:
             return ""
         now = self.shares(first, last)
         before = self.shares(max(0, first - int(1 / INTERVAL_S)), first)
-        rises = collections.Counter({i: sum(share) - sum(before.get(i, ())) / 2 for i, share in now.items()})
+        rises = collections.Counter({i: self.weight(i, share) - self.weight(i, before[i]) / 2 for i, share in now.items()})
         threads = ", ".join(f"{self.names[i]} {now[i][0]:.0f}/{now[i][1]:.0f}" for i, _ in rises.most_common(SHOWN))
         stolen = (self.stolen_ticks[last] - self.stolen_ticks[first]) / os.sysconf("SC_CLK_TCK")
         cores = sum(share[0] for share in now.values()) / 100
         return f"{cores:.0f}+{stolen / (self.times[last] - self.times[first]):.0f} stolen cores; {threads}"
+
+    def weight(self, thread: int, share: list[float]) -> float:
+        """No append waits for a compiler."""
+        return share[0] if self.names[thread].endswith(("C1", "C2")) else sum(share)
 
     def shares(self, first: int, last: int) -> dict[int, list[float]]:
         percent = (self.times[last] - self.times[first]) * 1e7
