@@ -62,7 +62,7 @@ final class Outbox {
         while (!queues.isEmpty() && request.hasRoomFor(queues.element())) {
             PartitionQueue queue = queues.remove();
             queue.isQueued = false;
-            if (queue.canSend()) {
+            if (queue.canSendOver(transport, node)) {
                 request.add(queue);
             }
         }
