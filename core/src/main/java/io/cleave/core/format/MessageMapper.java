@@ -8,12 +8,14 @@ import io.cleave.core.proto.MessageProto;
 import io.cleave.core.protocol.Carried;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Directory;
+import io.cleave.core.protocol.Fed;
 import io.cleave.core.protocol.Gossip;
 import io.cleave.core.protocol.Handover;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.protocol.Quotas;
 import io.cleave.core.protocol.Records;
 import io.cleave.core.protocol.Relayed;
+import io.cleave.core.protocol.Transacted;
 import java.util.List;
 
 /** The envelope of every peer message, and the smaller families of messages, to and from {@code message.proto}. */
@@ -35,8 +37,12 @@ final class MessageMapper {
             proto.setRecords(toProto(records));
         } else if (message instanceof Relayed relayed) {
             proto.setRelayed(RelayMapper.toProto(relayed));
+        } else if (message instanceof Fed fed) {
+            proto.setFed(FedMapper.toProto(fed));
         } else if (message instanceof Carried carried) {
             proto.setCarried(CarriedMapper.toProto(carried));
+        } else if (message instanceof Transacted transacted) {
+            proto.setTransacted(TransactedMapper.toProto(transacted));
         } else if (message instanceof Quotas quotas) {
             proto.setQuotas(QuotaMapper.toProto(quotas));
         } else {
@@ -53,7 +59,9 @@ final class MessageMapper {
             case DIRECTORY -> DirectoryMapper.fromProto(proto.getDirectory());
             case RECORDS -> fromProto(proto.getRecords());
             case RELAYED -> RelayMapper.fromProto(proto.getRelayed());
+            case FED -> FedMapper.fromProto(proto.getFed());
             case CARRIED -> CarriedMapper.fromProto(proto.getCarried());
+            case TRANSACTED -> TransactedMapper.fromProto(proto.getTransacted());
             case QUOTAS -> QuotaMapper.fromProto(proto.getQuotas());
             case KIND_NOT_SET -> throw new UnknownCaseException("message");
         };

@@ -4,24 +4,31 @@ import io.cleave.core.log.Logs;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.metrics.NodeLatencies;
 import io.cleave.core.node.carry.Carriers;
+import io.cleave.core.node.courier.TransactionCouriers;
+import io.cleave.core.node.feed.Feeds;
 import io.cleave.core.node.handover.HandoverDestination;
 import io.cleave.core.node.handover.HandoverSource;
 import io.cleave.core.node.keep.Keeper;
+import io.cleave.core.node.keep.RetentionPledger;
 import io.cleave.core.node.recovery.Checkpointer;
 import io.cleave.core.node.recovery.LogFollower;
 import io.cleave.core.node.recovery.ReplayCache;
 import io.cleave.core.node.serve.AppendLatencies;
+import io.cleave.core.node.serve.Grants;
 import io.cleave.core.node.serve.GroupRequestHandler;
 import io.cleave.core.node.serve.HeldRequests;
 import io.cleave.core.node.serve.LoadReporter;
 import io.cleave.core.node.serve.LoadSurveyor;
 import io.cleave.core.node.serve.MemberHandler;
 import io.cleave.core.node.serve.NameScanner;
+import io.cleave.core.node.serve.OrphanWatch;
+import io.cleave.core.node.serve.ParticipantHandler;
 import io.cleave.core.node.serve.RequestHandler;
 import io.cleave.core.node.serve.TopicOrderHandler;
 import io.cleave.core.node.serve.TopicOrdering;
 import io.cleave.core.node.serve.TopicStore;
 import io.cleave.core.node.serve.TopicTrimmer;
+import io.cleave.core.node.serve.TransactorHandler;
 import io.cleave.core.node.state.ClusterUptime;
 import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.NodeEnvironment;
@@ -29,6 +36,7 @@ import io.cleave.core.node.state.NodeSettings;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Handover;
+import io.cleave.core.protocol.Transacted;
 import io.cleave.core.quota.TopicQuotas;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
@@ -53,19 +61,26 @@ public final class Owner implements Logs.Listener {
     public final RequestHandler handler;
     final TopicOrderHandler topics;
     final GroupRequestHandler groups;
+    final TransactorHandler transactors;
     final TopicTrimmer trimmer;
     final NameScanner names;
     final LogFollower follower;
     final TopicQuotas quotas;
     final SweepReporter sweeps;
+    final RetentionPledger pledger;
     final LoadReporter loads;
     final ClusterUptime uptime;
     final Carriers carriers;
     final MemberHandler members;
+    final Feeds feeds;
+    final TransactionCouriers couriers;
     private final NodeEnvironment environment;
     private final NodeSettings settings;
     private final Checkpointer checkpointer;
     private final Keeper keeper;
+    private final Grants grants;
+    private final ParticipantHandler participants;
+    private final OrphanWatch orphans;
     private final AppendLatencies latencies;
     private final HandoverSource source;
     private final ReplayCache replayCache;
@@ -88,19 +103,29 @@ public final class Owner implements Logs.Listener {
                         totals.logWrites()));
         checkpointer = new Checkpointer(state, environment.clock(), settings);
         HeldRequests waiting = new HeldRequests(state, 4 * settings.chunkTopics());
+        couriers = new TransactionCouriers(state, environment);
+        grants = new Grants(state, environment.clock(), couriers.enlists);
+        orphans = new OrphanWatch(state, environment.clock(), couriers.inquiries, this::abort);
         latencies = new AppendLatencies(state, totals.appends());
         quotas = new TopicQuotas(self, state.topics, state::servedRanges, environment.network(), environment.clock());
         TopicStore store = new TopicStore(state, environment, settings.memory(), quotas, checkpointer::cutEntry);
-        handler = new RequestHandler(state, environment, settings.memory(), waiting, store, latencies, this::carry);
+        handler = new RequestHandler(
+                state, environment, settings.memory(), waiting, store, latencies, grants, this::carry);
         carriers = new Carriers(state, environment, handler, store);
+        feeds = new Feeds(state, environment, handler, store);
         uptime = new ClusterUptime(state, environment);
         TopicOrdering ordering = new TopicOrdering(state, store, uptime, environment.clock());
         topics = new TopicOrderHandler(state, environment, handler, store, ordering);
         members = new MemberHandler(state, environment, handler, store, topics);
-        groups = new GroupRequestHandler(state, environment, settings.memory(), waiting, checkpointer::cutEntry);
+        groups = new GroupRequestHandler(
+                state, environment, settings.memory(), waiting, grants, orphans::lookAt, checkpointer::cutEntry);
+        participants = new ParticipantHandler(state, environment, handler, store, groups, grants);
+        transactors =
+                new TransactorHandler(state, environment, settings, waiting, couriers.ends, checkpointer::cutEntry);
         trimmer = new TopicTrimmer(state, handler, store, ordering, environment.clock());
-        keeper = new Keeper(state, environment, settings, store, trimmer, carriers::lookAfter);
+        keeper = new Keeper(state, environment, settings, store, trimmer, this::lookAfter);
         sweeps = new SweepReporter(state, environment, keeper::report);
+        pledger = new RetentionPledger(state, store.keeping, environment.network(), 4 * settings.chunkTopics());
         names = new NameScanner(state, environment, 4 * settings.chunkTopics());
         source = new HandoverSource(state, environment);
         replayCache = new ReplayCache(environment, this::rangesToReplay, this::roomToInherit);
@@ -121,7 +146,9 @@ public final class Owner implements Logs.Listener {
         destination.tableChanged();
         source.tableChanged();
         keeper.tableChanged();
+        feeds.tableChanged();
         carriers.tableChanged();
+        couriers.tableChanged();
         quotas.tableChanged(table);
         handler.reconsiderHeld();
     }
@@ -131,6 +158,18 @@ public final class Owner implements Logs.Listener {
             source.receive(from, pull);
         } else {
             destination.receive((Handover.Chunk) message);
+        }
+    }
+
+    void receive(Address from, Transacted message) {
+        if (message instanceof Transacted.Replies replies) {
+            couriers.receive(replies);
+        } else if (message instanceof Transacted.Ends ends) {
+            participants.receive(from, ends);
+        } else if (message instanceof Transacted.Enlists enlists) {
+            transactors.receive(from, enlists);
+        } else if (message instanceof Transacted.Inquiries inquiries) {
+            transactors.receive(from, inquiries);
         }
     }
 
@@ -159,13 +198,18 @@ public final class Owner implements Logs.Listener {
     public long step() {
         long now = environment.clock().nanos();
         state.sample.tick(now);
-        long wakeAt = Math.min(destination.step(handler::reconsiderHeld), handler.serveHeld());
+        long wakeAt = Math.min(destination.step(this::adopted), handler.serveHeld());
         wakeAt = Math.min(wakeAt, stepSurvey());
         names.step();
+        wakeAt = pledger.step() ? now : wakeAt;
         wakeAt = Math.min(wakeAt, keeper.step(now, handler::isStalled));
         wakeAt = Math.min(wakeAt, Math.min(groups.step(), topics.step()));
+        wakeAt = Math.min(wakeAt, feeds.step(now));
+        wakeAt = Math.min(wakeAt, transactors.step());
         wakeAt = Math.min(wakeAt, Math.min(follower.step(now), carriers.step(now)));
         wakeAt = Math.min(wakeAt, Math.min(quotas.step(), uptime.step(now)));
+        orphans.step(now);
+        wakeAt = Math.min(wakeAt, Math.min(grants.step(now), couriers.step(now)));
         if (checkpointer.dueAtNanos() <= now) {
             state.log.writeAfter(now);
         }
@@ -177,6 +221,11 @@ public final class Owner implements Logs.Listener {
             wakeAt = Math.min(wakeAt, checkpointer.dueAtNanos());
         }
         return names.hasWork() ? now : Math.min(wakeAt, state.log.dueAtNanos());
+    }
+
+    private void adopted() {
+        handler.reconsiderHeld();
+        transactors.lookForArrivals();
     }
 
     /** Only a hot owner is surveyed, so its appends get the thread for three times as long as each step has taken. */
@@ -240,6 +289,8 @@ public final class Owner implements Logs.Listener {
             handler.abandonHeld();
             carriers.abandon();
             groups.abandon();
+            grants.abandon();
+            transactors.abandon();
             environment.watcher().left(HashRange.ALL);
             environment.watcher().deposed();
         }
@@ -275,6 +326,16 @@ public final class Owner implements Logs.Listener {
 
     private void carry(Topic carrier, Append append, Consumer<Appended> answer) {
         carriers.carry(carrier, append, answer);
+    }
+
+    private void lookAfter(Topic topic) {
+        carriers.lookAfter(topic);
+        feeds.lookAfter(topic);
+        orphans.lookAt(topic);
+    }
+
+    private void abort(Transacted.End orphan) {
+        participants.end(orphan);
     }
 
     /** What this node has held before, it can hold again. */

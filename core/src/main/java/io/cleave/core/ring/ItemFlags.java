@@ -17,6 +17,12 @@ public final class ItemFlags {
     /** A kept topic. */
     public static final int HAS_ARCHIVE = 0x0008;
 
+    /** A topic or a group with open transactions. */
+    public static final int HAS_TRANSACTIONS = 0x0010;
+
+    /** A topic in which a transaction has been aborted. */
+    public static final int HAS_ABORTS = 0x0020;
+
     /** A topic with settings, or with a start that has been moved. */
     public static final int HAS_SETTINGS = 0x0040;
 
@@ -32,7 +38,10 @@ public final class ItemFlags {
     /** A topic that a carrier writes to. */
     public static final int HAS_MARKS = 0x1000;
 
-    /** A carrier's partition that has been written to. */
+    /** A topic whose family has had a feed. */
+    public static final int HAS_FED_OFFSET = 0x2000;
+
+    /** A carrier's or a feed's partition that has been written to. */
     public static final int HAS_CURSOR = 0x4000;
 
     /** All that format level 1 has. Any other needs level 2. */

@@ -7,13 +7,16 @@ import io.cleave.lab.cluster.Endpoints;
 import io.cleave.lab.history.HistoryWriter;
 import io.cleave.lab.history.LabClock;
 import io.cleave.lab.workload.Workload;
+import io.cleave.server.admin.api.AdminClient;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,7 @@ public final class Load implements AutoCloseable {
     private final HistoryRecorder recorder;
     private final Writers writers;
     private final Readers readers;
+    private final Transactions transactions;
     private final Optional<String> carrier;
     private final SocketShortage shortage = new SocketShortage();
     private final List<Lane> lanes;
@@ -50,6 +54,7 @@ public final class Load implements AutoCloseable {
         carrier = CarrierTopic.nameIn(workload);
         writers = new Writers(traffic, compactedTopics, share, endpoints, history, recorder, carrier);
         readers = new Readers(workload, plan, endpoints, history, recorder);
+        transactions = new Transactions(workload, plan, endpoints, history);
         int here = (int) Math.max(
                 1, Math.min(MAX_LANES, Math.ceil(traffic.peakRate() / share.count() / APPENDS_PER_LANE_SECOND)));
         lanes = IntStream.range(0, here)
@@ -92,7 +97,7 @@ public final class Load implements AutoCloseable {
     }
 
     /** Writes every topic's history, and returns once that is answered. */
-    public void preload() throws InterruptedException {
+    public void preload(Function<Duration, AdminClient> operator) throws InterruptedException {
         if (carrier.isPresent()) {
             CarrierTopic.create(carrier.get(), endpoints);
         }
@@ -107,6 +112,11 @@ public final class Load implements AutoCloseable {
                                 .formatted(writers.answered()));
             }
         }
+        if (carrier.isPresent()) {
+            CarrierTopic.declareFeed(carrier.get(), endpoints, operator.apply(ProgressWait.FOR_ANSWERS));
+            readers.followFeed(carrier.get());
+        }
+        transactions.prepare();
         readers.follow();
     }
 
@@ -115,6 +125,7 @@ public final class Load implements AutoCloseable {
         long skipUntil = history.life() == 0 ? Long.MIN_VALUE : LabClock.now();
         trafficEnd = clockStart + LabClock.micros(traffic.duration());
         inEachLane(lane -> lane.run(clockStart, skipUntil));
+        transactions.start(clockStart - LabClock.micros(traffic.warmup()), trafficEnd);
         SplittableRandom random = new SplittableRandom(clockStart);
         readers.start(
                 clockStart - LabClock.micros(traffic.warmup()),
@@ -137,6 +148,7 @@ public final class Load implements AutoCloseable {
 
     /** Reads every topic back. Call it when all faults are over. */
     public void readBack() throws InterruptedException {
+        transactions.readBack();
         ReadBack.run(plan, endpoints, recorder);
     }
 
@@ -177,6 +189,7 @@ public final class Load implements AutoCloseable {
         lanes.forEach(Lane::abandon);
         writers.close();
         readers.close();
+        transactions.close();
         history.close();
     }
 }

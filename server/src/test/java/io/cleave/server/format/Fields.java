@@ -8,6 +8,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Lists all that a record holds, as one {@code path = value} line for each number, text or flag. */
 final class Fields {
@@ -65,6 +66,9 @@ final class Fields {
             }
             for (RecordComponent component : components) {
                 Object part = read(component.getAccessor(), value);
+                if (part == null) {
+                    continue;
+                }
                 if (isSet(part)) {
                     used.add(value.getClass().getName() + "." + component.getName());
                 }
@@ -89,7 +93,7 @@ final class Fields {
         return "";
     }
 
-    private static Object read(Method accessor, Object owner) {
+    private static @Nullable Object read(Method accessor, Object owner) {
         try {
             accessor.setAccessible(true);
             return accessor.invoke(owner);

@@ -10,15 +10,16 @@ import io.cleave.core.group.GroupIds;
 import io.cleave.core.group.GroupList;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.group.GroupResponse.Summary;
+import io.cleave.core.item.ItemKind;
 import io.cleave.core.log.RecordKind;
-import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.ordering.Tenure;
-import io.cleave.core.ring.HashRange;
+import io.cleave.core.protocol.Transacted;
+import io.cleave.core.ring.Participant;
+import io.cleave.core.ring.TransactionRef;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.TopicMemory;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -32,22 +33,33 @@ public final class GroupRequestHandler {
     private final OwnerState state;
     private final NodeEnvironment environment;
     private final TopicMemory memory;
+    private final Grants grants;
+    private final Consumer<Group> onTick;
     private final ItemRuntime<Group, GroupCoordinator> runtime;
 
     /** It also ticks the idle coordinators. */
-    private final GroupSweep sweep;
+    private final ItemSweep<GroupCoordinator> sweep;
 
     public GroupRequestHandler(
             OwnerState state,
             NodeEnvironment environment,
             TopicMemory memory,
             HeldRequests waiting,
+            Grants grants,
+            Consumer<Group> onTick,
             Runnable cutEntry) {
+        this.onTick = onTick;
+        this.grants = grants;
         this.state = state;
         this.environment = environment;
         this.memory = memory;
         runtime = new ItemRuntime<>(Group.class, new Rules(), state, environment.clock(), waiting, cutEntry);
-        sweep = new GroupSweep(state, memory, runtime.machines());
+        sweep = new ItemSweep<>(
+                ItemKind.GROUP,
+                state,
+                memory,
+                runtime.machines(),
+                (coordinator, counted) -> counted.add(coordinator.group().name(), 0, coordinator.subscriptionBytes()));
     }
 
     public <R> void coordinate(long ringVersion, GroupRequest<R> request, IntConsumer written, Consumer<R> answer) {
@@ -82,38 +94,24 @@ public final class GroupRequestHandler {
     }
 
     public void list(Consumer<Optional<GroupList>> answer) {
-        if (earlierLifeStillOwnsPartitions()) {
-            answer.accept(Optional.empty());
-            return;
-        }
-        List<Summary> groups = new ArrayList<>();
-        List<HashRange> served = new ArrayList<>();
-        for (LocalPartition local : state.partitions()) {
-            if (local.needsAdopting()) {
-                answer.accept(Optional.empty());
-                return;
-            }
-            if (local.isServing()) {
-                served.add(local.partition().range());
-            }
-            // A source lists what it has sealed too, so that a move hides no group from a client that asks every node.
-            for (Group group : state.topics.groups(local.partition().range())) {
-                groups.add(new Summary(
-                        group.name(),
-                        group.state(),
-                        group.protocolType(),
-                        group.members().size()));
-            }
-        }
-        GroupList list = new GroupList(groups, served);
-        runtime.answerWhenSafe(environment.clock().nanos(), Optional.of(list), Optional.empty(), answer);
+        runtime.list(
+                ItemKind.GROUP,
+                (groups, served) -> new GroupList(
+                        groups.stream()
+                                .map(group -> new Summary(
+                                        group.name(),
+                                        group.state(),
+                                        group.protocolType(),
+                                        group.members().size()))
+                                .toList(),
+                        served),
+                answer);
     }
 
-    /** Until those have heirs, no node would list their groups, and a client would take the joined lists for whole. */
-    private boolean earlierLifeStillOwnsPartitions() {
-        return state.table().partitions().stream()
-                .map(partition -> partition.owner())
-                .anyMatch(owner -> owner.node() == state.self.node() && !owner.equals(state.self));
+    /** For a transaction that is open in a group which is served here. */
+    void endTransaction(Transacted.End end) {
+        GroupCoordinator coordinator = Objects.requireNonNull(runtime.machineOf(end.hash()));
+        run(coordinator, () -> coordinator.endTransaction(end.producer(), end.commits()), (bytes, changesGroup) -> {});
     }
 
     /** Runs the groups' timers, a share at a time, and returns when to be called again. */
@@ -132,6 +130,57 @@ public final class GroupRequestHandler {
     }
 
     private <R> void decide(
+            long hash,
+            GroupRequest<R> request,
+            Written written,
+            Consumer<R> refusal,
+            Consumer<GroupCoordinator> decision) {
+        if (!(request instanceof GroupRequest.CommitInTransaction commit) || !needsGrant(hash, commit)) {
+            decideNow(hash, request, written, refusal, decision);
+            return;
+        }
+        grants.hold(
+                Participant.group(commit.groupId(), hash),
+                commit.transaction(),
+                commit.producer(),
+                commit.epoch(),
+                new Grants.Write() {
+                    @Override
+                    public void proceed(TransactionRef transaction) {
+                        decideNow(hash, request, written, refusal, coordinator -> {
+                            coordinator.grant(transaction);
+                            decision.accept(coordinator);
+                        });
+                        runtime.releaseAnswers();
+                    }
+
+                    @Override
+                    public void refuse(Transacted.Verdict verdict) {
+                        refusal.accept(request.failure(errorOf(verdict)));
+                        runtime.releaseAnswers();
+                    }
+                });
+    }
+
+    private boolean needsGrant(long hash, GroupRequest.CommitInTransaction commit) {
+        Group group = state.topics.group(hash);
+        TransactionRef open = group == null ? null : group.openTransactionOf(commit.producer());
+        return GroupIds.isLegal(commit.groupId())
+                && (open == null || !open.takes(commit.transaction(), commit.epoch()));
+    }
+
+    private static GroupError errorOf(Transacted.Verdict refusal) {
+        return switch (refusal) {
+            case OK, ASK_AGAIN -> GroupError.NOT_COORDINATOR;
+            case FENCED -> GroupError.INVALID_PRODUCER_EPOCH;
+            case UNKNOWN_PRODUCER -> GroupError.INVALID_PRODUCER_ID_MAPPING;
+            case UNLISTED -> GroupError.INVALID_TXN_STATE;
+            case TOO_MANY_PARTICIPANTS -> GroupError.POLICY_VIOLATION;
+            case DISK_FULL -> GroupError.COORDINATOR_NOT_AVAILABLE;
+        };
+    }
+
+    private <R> void decideNow(
             long hash,
             GroupRequest<R> request,
             Written written,
@@ -198,11 +247,11 @@ public final class GroupRequestHandler {
     }
 
     private GroupCoordinator.Room roomFor(String groupId, boolean isNew) {
-        GroupMemory groupMemory = sweep.memory();
-        boolean hasMemory = isNew
-                ? state.topicHeapBytes() < memory.limitBytes() && groupMemory.admitsNew(groupId)
-                : state.topicHeapBytes() < memory.producerLimitBytes() && groupMemory.admitsGrowth(groupId);
-        return new GroupCoordinator.Room(!state.log.isOutOfSpace(), hasMemory, groupMemory.subscriptionRoom(groupId));
+
+        return new GroupCoordinator.Room(
+                !state.log.isOutOfSpace(),
+                sweep.hasMemoryFor(groupId, isNew, memory),
+                sweep.memory().subscriptionRoom(groupId));
     }
 
     private final class Rules implements ItemRuntime.Rules<Group, GroupCoordinator> {
@@ -222,6 +271,7 @@ public final class GroupRequestHandler {
                 coordinator.restartTimers(environment.clock().nanos());
             }
             run(coordinator, coordinator::tick, (bytes, changesGroup) -> {});
+            onTick.accept(coordinator.group());
         }
 
         @Override

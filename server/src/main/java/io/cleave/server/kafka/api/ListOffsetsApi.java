@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
@@ -53,9 +54,12 @@ public final class ListOffsetsApi {
     }
 
     public void handle(KafkaRequest request, Executor thread) {
-        Listing listing = new Listing(request, task -> request.on(thread, task));
-        List<ListOffsetsTopic> topics =
-                request.parse(new ListOffsetsRequestData()).topics();
+        ListOffsetsRequestData asked = request.parse(new ListOffsetsRequestData());
+        Listing listing = new Listing(
+                request,
+                asked.isolationLevel() == IsolationLevel.READ_COMMITTED.id(),
+                task -> request.on(thread, task));
+        List<ListOffsetsTopic> topics = asked.topics();
         Entries.hold(request, topics, ListOffsetsTopic::partitions);
         topics.forEach(listing::add);
         if (listing.questions.stream().anyMatch(Question::isSearch)) {
@@ -67,6 +71,7 @@ public final class ListOffsetsApi {
 
     private final class Listing {
         private final KafkaRequest request;
+        private final boolean readsCommitted;
         private final Executor thread;
         private final ListOffsetsResponseData response = new ListOffsetsResponseData();
         private final Queue<Question> questions = new ArrayDeque<>();
@@ -76,7 +81,8 @@ public final class ListOffsetsApi {
 
         private boolean refused;
 
-        Listing(KafkaRequest request, Executor thread) {
+        Listing(KafkaRequest request, boolean readsCommitted, Executor thread) {
+            this.readsCommitted = readsCommitted;
             this.request = request;
             this.thread = thread;
         }
@@ -137,7 +143,7 @@ public final class ListOffsetsApi {
                 } else if (question.isSearch()) {
                     searches.add(search(question, view));
                 } else if (question.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP) {
-                    question.answer().setOffset(view.end());
+                    question.answer().setOffset(endOf(view));
                 } else if (question.timestamp() != ListOffsetsRequest.LATEST_TIERED_TIMESTAMP) {
                     // No record is in tiered storage, so the earliest local one is the earliest.
                     searches.add(findStart(question, view));
@@ -190,7 +196,8 @@ public final class ListOffsetsApi {
             long timestamp = question.timestamp() >= 0 ? question.timestamp() : Math.max(0, view.maxTimestamp());
             return new TimeSearch(view, logs, timestamp, thread, request::hasLostItsClient)
                     .firstOrHighest()
-                    .thenApply(found -> found.filter(stamp -> stamp.timestamp() >= Math.max(0, question.timestamp())))
+                    .thenApply(found -> found.filter(stamp ->
+                            stamp.timestamp() >= Math.max(0, question.timestamp()) && stamp.offset() < endOf(view)))
                     .whenCompleteAsync(
                             (stamp, failure) -> {
                                 if (failure != null) {
@@ -202,6 +209,10 @@ public final class ListOffsetsApi {
                                 }
                             },
                             thread);
+        }
+
+        private long endOf(TopicView view) {
+            return readsCommitted ? view.stable() : view.end();
         }
 
         private void refuse(ListOffsetsPartitionResponse answer, Errors error) {

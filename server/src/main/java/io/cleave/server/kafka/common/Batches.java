@@ -42,6 +42,8 @@ public final class Batches {
 
     public static final int CODEC_BITS = 0x07;
     static final int APPEND_TIME_BIT = 0x08;
+    public static final int TRANSACTIONAL_BIT = 0x10;
+    private static final int CONTROL_BIT = 0x20;
     public static final int MAX_INFLATED_BYTES = 16 << 20;
 
     private static final long SNAPPY_STREAM_MAGIC = 0x82534e4150505900L;
@@ -108,11 +110,44 @@ public final class Batches {
         return batch;
     }
 
+    /** @param contents its key, value and headers */
+    static void writeRecord(ByteBufferOutputStream bytes, int offsetDelta, long timestampDelta, ByteBuffer contents) {
+        int length = 1
+                + ByteUtils.sizeOfVarlong(timestampDelta)
+                + ByteUtils.sizeOfVarint(offsetDelta)
+                + contents.remaining();
+        int needed = ByteUtils.sizeOfVarint(length) + length;
+        // By itself the stream grows by only a tenth at a time.
+        bytes.ensureRemaining(needed > bytes.remaining() ? needed + bytes.position() : needed);
+        ByteBuffer out = bytes.buffer();
+        ByteUtils.writeVarint(length, out);
+        out.put((byte) 0);
+        ByteUtils.writeVarlong(timestampDelta, out);
+        ByteUtils.writeVarint(offsetDelta, out);
+        out.put(contents);
+    }
+
+    /** For a {@link #bare} one that has been given so many records. */
+    static ByteBuffer sealed(ByteBuffer batch, int records, long baseTimestamp, long maxTimestamp) {
+        return sealed(batch.putInt(LAST_OFFSET_DELTA, records - 1)
+                .putLong(BASE_TIMESTAMP, baseTimestamp)
+                .putLong(MAX_TIMESTAMP, maxTimestamp)
+                .putInt(RECORD_COUNT, records));
+    }
+
     /** Puts its length and its checksum right, after a change. */
     public static ByteBuffer sealed(ByteBuffer batch) {
         CRC32C checksum = new CRC32C();
         checksum.update(batch.duplicate().position(ATTRIBUTES));
         return batch.putInt(LENGTH, batch.limit() - LEADER_EPOCH).putInt(CHECKSUM, (int) checksum.getValue());
+    }
+
+    public static boolean isTransactional(ByteBuffer batch) {
+        return batch.limit() >= RECORDS && (batch.getShort(ATTRIBUTES) & TRANSACTIONAL_BIT) != 0;
+    }
+
+    public static boolean isMarker(ByteBuffer batch) {
+        return (batch.getShort(ATTRIBUTES) & CONTROL_BIT) != 0;
     }
 
     public static boolean isCompressed(ByteBuffer batch) {

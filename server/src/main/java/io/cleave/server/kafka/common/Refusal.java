@@ -59,9 +59,25 @@ public record Refusal(Errors error, String message) {
             new Refusal(Errors.MESSAGE_TOO_LARGE, "the batch is larger than the topic's max.message.bytes");
     private static final Refusal NO_MEMBER = new Refusal(
             Errors.INVALID_RECORD,
-            "the topic is a carrier, so each key must be a topic's name that starts with the carrier's and isn't a carrier's");
+            "the topic is a carrier, so each key must be a topic's name that starts with the carrier's and isn't a carrier's or a feed's");
+    private static final Refusal FEED_LAGS = new Refusal(
+            DISK_FULL.error,
+            "the feed of the topic's family is too far behind; nothing was stored. Appends resume when it has caught up");
+    private static final Refusal IS_FEED = new Refusal(
+            Errors.POLICY_VIOLATION,
+            "the topic is a feed, which takes only copies of its family's records, and no further partitions");
     private static final Refusal KEY_MISSING =
             new Refusal(Errors.INVALID_RECORD, "the topic is compacted, so every record needs a key");
+    private static final Refusal NOT_IN_TRANSACTION = new Refusal(
+            Errors.INVALID_TXN_STATE,
+            "the partition isn't in the producer's open transaction, or the batch isn't marked as a part of it");
+    private static final Refusal WRONG_TRANSACTIONAL_ID = new Refusal(
+            Errors.INVALID_PRODUCER_ID_MAPPING, "the transactional id has expired, or has another producer");
+    private static final Refusal TOO_MANY_PARTICIPANTS =
+            new Refusal(Errors.POLICY_VIOLATION, "the transaction has as many partitions and groups as it may");
+    private static final Refusal TAKES_NO_TRANSACTIONS =
+            new Refusal(Errors.INVALID_RECORD, "a carrier takes no transactional batches; write to its members");
+
     private static final Refusal ILLEGAL_NAME = new Refusal(Errors.INVALID_TOPIC_EXCEPTION, TopicNames.RULE);
     private static final Refusal NO_SUCH_PARTITION = new Refusal(
             Errors.UNKNOWN_TOPIC_OR_PARTITION,
@@ -83,6 +99,8 @@ public record Refusal(Errors error, String message) {
             case UNKNOWN -> UNKNOWN;
             case DISK_FULL -> DISK_FULL;
             case TOO_LARGE -> TOO_LARGE;
+            case IS_FEED -> IS_FEED;
+            case FEED_LAGS -> FEED_LAGS;
             case NO_MEMBER -> NO_MEMBER;
             case KEY_MISSING -> KEY_MISSING;
             case NO_SUCH_TOPIC -> NO_SUCH_TOPIC;
@@ -95,6 +113,10 @@ public record Refusal(Errors error, String message) {
             case STALE_PRODUCER -> STALE_PRODUCER;
             case UNKNOWN_PRODUCER -> UNKNOWN_PRODUCER;
             case TOO_MANY_PRODUCERS -> TOO_MANY_PRODUCERS;
+            case NOT_IN_TRANSACTION -> NOT_IN_TRANSACTION;
+            case WRONG_TRANSACTIONAL_ID -> WRONG_TRANSACTIONAL_ID;
+            case TOO_MANY_PARTICIPANTS -> TOO_MANY_PARTICIPANTS;
+            case TAKES_NO_TRANSACTIONS -> TAKES_NO_TRANSACTIONS;
         };
     }
 

@@ -40,6 +40,10 @@ public final class GroupApis {
     }
 
     public void findCoordinator(KafkaRequest request) {
+        if (FindCoordinatorApi.isForTransactions(request)) {
+            FindCoordinatorApi.handleTransactional(request, tables.get());
+            return;
+        }
         inOrder(
                 request,
                 () -> FindCoordinatorApi.handle(request, group -> FindCoordinatorApi.ownerIn(tables.get(), group)));
@@ -64,6 +68,12 @@ public final class GroupApis {
 
     public void commit(KafkaRequest request) {
         inTurn(request, offsets.prepareCommit(request).thenCompose(step -> afterCatchingUp(request, step)));
+    }
+
+    public void commitInTransaction(KafkaRequest request) {
+        inTurn(
+                request,
+                offsets.prepareCommitInTransaction(request).thenCompose(step -> afterCatchingUp(request, step)));
     }
 
     /** A consumer names the offsets that it fetches, so none of its requests is costly. */
