@@ -18,7 +18,7 @@ final class CopyPass {
     static final double WHOLE_RANGE = Double.POSITIVE_INFINITY;
 
     /** Slices are sized to fill this share of a chunk, since one that overflows costs another round trip. */
-    private static final double TARGET_FILL = 0.75;
+    static final double TARGET_FILL = 0.75;
 
     /** A part of the range, which one pull asks for. */
     static final class Slice {

@@ -51,6 +51,7 @@ final class Intake {
     private final HashRange range;
     private final long startedAtNanos;
 
+    private CopyPace pace;
     private @Nullable MetadataCopy copy;
 
     /** What is left to write of a stage that came from a closed log. */
@@ -80,6 +81,7 @@ final class Intake {
         this.chunkTopics = chunkTopics;
         this.partition = partition;
         this.range = range;
+        pace = CopyPace.fullSpeed(chunkTopics);
         startedAtNanos = environment.clock().nanos();
     }
 
@@ -88,12 +90,11 @@ final class Intake {
         if (!state.stages.containsKey(partition) && !resume(child.stagedIn())) {
             return Long.MAX_VALUE;
         }
-        long movingTopics = 0;
-        for (Child each : split.children()) {
-            movingTopics += each.moves() ? each.topics() + 1 : 0;
+        if (copy == null) {
+            pace = CopyPace.of(split, child, chunkTopics);
         }
-        double pace = split.terms().topicsPerSecond() * (child.topics() + 1.0) / movingTopics;
-        return rewrite() ? copy().step(split.source(), false, pace) : nextRewriteNanos();
+        double operatorsPace = split.terms().topicsPerSecond() * CopyPace.shareOf(split, child);
+        return rewrite() ? copy().step(split.source(), false, operatorsPace) : nextRewriteNanos();
     }
 
     /** A step once the table has given us the partition. Returns when to be called again. */
@@ -245,7 +246,7 @@ final class Intake {
         if (copy == null) {
             CopyCursor cursor = Objects.requireNonNullElse(resumeFrom, CopyCursor.atStartOf(range));
             stage().reached(cursor);
-            copy = new MetadataCopy(state, environment, chunkTopics, stage(), cursor);
+            copy = new MetadataCopy(state, environment, chunkTopics, pace, stage(), cursor);
         }
         return copy;
     }

@@ -28,20 +28,20 @@ final class MetadataCopy {
     private static final long REST_NANOS = Duration.ofMillis(100).toNanos();
     /** A copy that has heard nothing for this long isn't caught up, so no cutover is made across a dead link. */
     private static final long OUT_OF_TOUCH_NANOS = Duration.ofSeconds(1).toNanos();
-    /** Pulls are spread by the clock, so that appends get their turn on both nodes' threads and disks. */
-    private static final long PULL_GAP_NANOS = Duration.ofMillis(2).toNanos();
     /** How far the pulls may catch up with the clock at once, after this thread has been held up. */
-    private static final int MAX_PULL_BURST = 8;
+    private static final long MAX_CATCH_UP_NANOS = Duration.ofMillis(16).toNanos();
     /** The most chunks that are asked for and not yet durable here. */
     private static final int WINDOW = 64;
 
+    /** A pass with fewer takes about one round trip, as the next would. */
+    private static final int TOPICS_WORTH_ANOTHER_PASS = 512;
+
     private static final int PACED_PULLS_PER_SECOND = 20;
-    /** Later passes race the writers, so their chunks are larger. So may a paced copy's be, which has no window. */
-    private static final int LARGE_CHUNK_FACTOR = 4;
 
     private final OwnerState state;
     private final NodeEnvironment environment;
     private final int chunkTopics;
+    private final CopyPace ownPace;
     private final Stage stage;
     private CopyCursor cursor;
     private @Nullable CopyPass pass;
@@ -57,18 +57,21 @@ final class MetadataCopy {
     private long previousPassTopics = Long.MAX_VALUE;
     private boolean caughtUp;
     private boolean passBeganOwned;
+    private long previousOwnedPassTopics = Long.MAX_VALUE;
+    private boolean isShrinkingFast;
     private boolean sealing;
     private long sealAskedAtNanos;
     private boolean complete;
 
-    MetadataCopy(OwnerState state, NodeEnvironment environment, int chunkTopics, Stage stage, CopyCursor cursor) {
+    MetadataCopy(OwnerState state, NodeEnvironment environment, int chunkTopics, CopyPace ownPace, Stage stage, CopyCursor cursor) {
         this.state = state;
         this.environment = environment;
         this.chunkTopics = chunkTopics;
+        this.ownPace = ownPace;
         this.stage = stage;
         this.cursor = cursor;
         durablyCopied = cursor.copied();
-        openedAtNanos = environment.clock().nanos() - PULL_GAP_NANOS;
+        openedAtNanos = environment.clock().nanos() - ownPace.gapNanos();
     }
 
     /**
@@ -118,17 +121,17 @@ final class MetadataCopy {
         if (pass == null && caughtUp) {
             return owned ? Long.MIN_VALUE : openedAtNanos + REST_NANOS;
         }
-        return sealing ? Long.MIN_VALUE : openedAtNanos + PULL_GAP_NANOS;
+        return sealing ? Long.MIN_VALUE : openedAtNanos + ownPace.gapNanos();
     }
 
     private void openSlice(boolean owned, double pace, long now) {
         boolean onTheBeat = pass != null && pace == 0 && !sealing;
         openedAtNanos =
-                onTheBeat ? Math.max(openedAtNanos + PULL_GAP_NANOS, now - MAX_PULL_BURST * PULL_GAP_NANOS) : now;
+                onTheBeat ? Math.max(openedAtNanos + ownPace.gapNanos(), now - MAX_CATCH_UP_NANOS) : now;
         if (pass == null) {
             if (isBetweenPasses()) {
-                // Changes pile up during a rest, so one more open pass goes before the sealed one.
-                sealing = caughtUp && passBeganOwned;
+                // Changes pile up during a rest, so open passes go before the sealed one for as long as they halve.
+                sealing = caughtUp && passBeganOwned && !isShrinkingFast;
                 sealAskedAtNanos = now;
                 passBeganOwned = owned;
             }
@@ -139,12 +142,12 @@ final class MetadataCopy {
 
     /** An overloaded source answers slowly, and a paced copy that asked for as little each time would fall behind. */
     private int limit(double pace) {
-        int large = LARGE_CHUNK_FACTOR * chunkTopics;
+        int large = CopyPace.LARGE_CHUNK_FACTOR * chunkTopics;
         if (pace > 0) {
             double seconds = Math.max(1.0 / PACED_PULLS_PER_SECOND, lastPullTookNanos / 1e9);
             return (int) Math.min(large, Math.ceil(pace * seconds));
         }
-        return cursor.isFirstPass() ? chunkTopics : large;
+        return sealing ? large : ownPace.limit(cursor.isFirstPass());
     }
 
     private Handover.Pull pullOf(CopyPass.Slice slice) {
@@ -211,6 +214,11 @@ final class MetadataCopy {
         // Passes that have all but stopped shrinking aren't worth waiting for: the writers are keeping up.
         caughtUp |= passTopics < chunkTopics || passTopics >= previousPassTopics - previousPassTopics / 8;
         previousPassTopics = passTopics;
+        if (passBeganOwned) {
+            isShrinkingFast = passTopics >= TOPICS_WORTH_ANOTHER_PASS && passTopics <= previousOwnedPassTopics / 2;
+            previousOwnedPassTopics = passTopics;
+        }
+        ownPace.passEnded();
         passTopics = 0;
         sliceWidth = wasFirstPass
                 ? CopyPass.WHOLE_RANGE

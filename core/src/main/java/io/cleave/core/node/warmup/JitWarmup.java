@@ -90,7 +90,7 @@ public final class JitWarmup implements Clock, Broker.Watcher {
         act(new Change.PutPartition(parent));
 
         ownerOf(source).survey(addressOf(destination), new Control.Survey(0, 0, HashRange.ALL));
-        act(split(Phase.INTENT));
+        act(split(Phase.INTENT), new Change.Ordered(List.of("warm-up")));
         Partition stays = new Partition(2, STAYING, source, parent.epoch(), List.of());
         Partition moves = new Partition(3, MOVING, source, parent.epoch(), List.of()).passedTo(destination, nextRing());
         act(split(Phase.CUTOVER), new Change.PutPartition(stays), new Change.PutPartition(moves));
