@@ -67,12 +67,12 @@ final class Outbox {
                 : lastSentNanos
                         + Math.max(
                                 lingerNanos * Math.max(0, window.unanswered() + 1 - PROMPT_REQUESTS),
-                                direct ? slownessNanos(lingerNanos) : 0);
+                                direct && queues.size() < RequestWindow.MIN_TOPICS ? slownessNanos(lingerNanos) : 0);
     }
 
     /**
      * A thousand clients can swamp a node with one request each, as they do an heir before it has named relays. Only
-     * waiting makes their requests fewer.
+     * waiting makes their requests fewer. It gains little once a request is well filled.
      */
     private long slownessNanos(long lingerNanos) {
         return 2 * (roundTripNanos - PROMPT_ROUND_TRIP * lingerNanos);

@@ -188,7 +188,13 @@ final class PartitionQueue {
     }
 
     boolean hasAttemptUnderWay() {
-        return window.stream().anyMatch(batch -> batch.flight != null);
+        // No lambda, since a cutover is the first to come here, and appends would wait while it was linked.
+        for (Batch batch : window) {
+            if (batch.flight != null) {
+                return true;
+            }
+        }
+        return false;
     }
 
     boolean hasAppendFromBefore(long nanos) {
@@ -225,7 +231,7 @@ final class PartitionQueue {
             complete(window.remove(0));
         }
         boolean mustRestart = broken
-                ? window.stream().allMatch(batch -> batch.flight == null)
+                ? !hasAttemptUnderWay()
                 : window.isEmpty() && next.isExhausted();
         if (mustRestart) {
             restart();

@@ -54,6 +54,8 @@ final class Frames {
             ApiKeys.END_TXN,
             ApiKeys.TXN_OFFSET_COMMIT);
 
+    private static final Comparator<RawTaggedField> BY_TAG = Comparator.comparingInt(RawTaggedField::tag);
+
     private Frames() {}
 
     /** Whether an {@link #introduction} must go ahead of it. */
@@ -100,7 +102,7 @@ final class Frames {
                     ticket == null ? node : Incarnation.ofLog(ticket.ownerLog()).node());
             if (version < ring.version()) {
                 tags.add(tag(Tags.ROUTE_VERSION, version));
-                tags.sort(Comparator.comparingInt(RawTaggedField::tag));
+                tags.sort(BY_TAG);
             }
         }
     }
