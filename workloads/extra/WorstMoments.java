@@ -49,7 +49,7 @@ public final class WorstMoments {
         long start = end - Long.parseLong(args[1]) * 1_000_000;
         long committed = start + (long) (Double.parseDouble(args[2]) * 1e6);
         long zero = ringTakenAt.values().stream()
-                .filter(at -> at > start)
+                .filter(at -> at > start && at < committed + 1_000_000)
                 .findFirst()
                 .orElse(committed);
         waits.removeIf(wait -> wait.sent.dueAt() <= start);
