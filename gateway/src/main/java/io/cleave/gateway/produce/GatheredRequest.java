@@ -7,6 +7,7 @@ import io.cleave.core.ring.PartitionRef;
 import io.cleave.gateway.forward.RawMessage;
 import io.cleave.server.kafka.common.TopicIds;
 import io.cleave.server.kafka.common.Unkeyed;
+import io.cleave.server.kafka.produce.TransactionTags;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,9 +57,10 @@ final class GatheredRequest extends ProduceRequestData implements CustomRequest 
         while (queue.carried < queue.batches.size() && (queue.attempt == null || queue.mayJoinAttempt(queue.carried))) {
             Batch batch = queue.batches.get(queue.carried++);
             batch.request = this;
-            carried.add(batch.production.kind.tag(new PartitionProduceData()
+            var entry = new PartitionProduceData()
                     .setIndex(batch.partition.index())
-                    .setRecords(MemoryRecords.readableRecords(batch.records))));
+                    .setRecords(MemoryRecords.readableRecords(batch.records));
+            carried.add(TransactionTags.tag(batch.production.kind.tag(entry), batch.production.transaction));
             bytes += batch.records.remaining() + OVERHEAD_BYTES;
             if (bytes >= FULL_BYTES || queue.goesAlone || batch.production.isImpatient) {
                 break;

@@ -3,6 +3,7 @@ package io.cleave.server.kafka.fetch;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.TopicView;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,12 @@ import org.jspecify.annotations.Nullable;
 /** One session's place in one partition of a topic. All but {@link #signal}, {@link #show} and {@link #dismiss} belongs to the session's thread. */
 final class SessionCursor {
     private static final long UNREPORTED = -1;
+
+    /** How long a topic may be passed over for others that are further behind. */
+    private static final long PATIENCE_NANOS = Duration.ofMillis(500).toNanos();
+
+    /** The same, if its last read failed. */
+    private static final long RETRY_NANOS = Duration.ofSeconds(30).toNanos();
 
     private final Session session;
     private final PartitionRef partition;
@@ -22,6 +29,7 @@ final class SessionCursor {
     private long offset;
     private int maxBytes;
     private long reportedEnd = UNREPORTED;
+    private long reportedHighWatermark;
     private long bytesAtReportedEnd;
     private long reportedDeletedBefore;
     private boolean reportedMissing;
@@ -29,6 +37,10 @@ final class SessionCursor {
     private @Nullable TopicView unread;
     private boolean queued;
     private boolean forgotten;
+    private boolean failed;
+    private boolean passedOver;
+    private long passedOverAtNanos;
+    private float lastBytesPerRecord;
 
     SessionCursor(Session session, PartitionRef partition) {
         this.session = session;
@@ -57,6 +69,11 @@ final class SessionCursor {
 
     boolean isLive() {
         return session.isLive();
+    }
+
+    /** Where the topic ends for this reader. */
+    long endOf(TopicView view) {
+        return session.readsCommitted() ? view.stable() : view.end();
     }
 
     /** From the node's thread: the topic needs a look. */
@@ -127,13 +144,13 @@ final class SessionCursor {
         TopicStateResult news = shown.getAndSet(null);
         TopicView view = news == null ? unread : news.view();
         boolean looked = reportedMissing || reportedEnd != UNREPORTED;
-        boolean hasRecords = looked && view != null && offset >= 0 && offset < view.end();
+        boolean hasRecords = looked && view != null && offset >= 0 && offset < endOf(view);
         unread = hasRecords && (news != null || !changed) ? view : null;
         if (unread != null) {
             return !forgotten;
         }
-        boolean upToDate = reportedMissing || (looked && offset == reportedEnd);
-        boolean surprising = news != null && (view == null ? UNREPORTED : view.end()) != reportedEnd;
+        boolean upToDate = reportedMissing || (looked && offset >= reportedEnd && offset <= reportedHighWatermark);
+        boolean surprising = news != null && (view == null ? UNREPORTED : endOf(view)) != reportedEnd;
         boolean needsLook = changed || owesReport || surprising || !upToDate;
         if (needsLook) {
             changed = false;
@@ -149,7 +166,29 @@ final class SessionCursor {
 
     /** Exact if the reader is at the end that it was last told of, and otherwise an estimate. */
     long bytesBehind(TopicView view) {
-        return offset == reportedEnd ? view.bytesAppended() - bytesAtReportedEnd : view.estimatedBytesFrom(offset);
+        long toTheEnd =
+                offset == reportedEnd ? view.bytesAppended() - bytesAtReportedEnd : view.estimatedBytesFrom(offset);
+        return toTheEnd - view.estimatedBytesFrom(endOf(view));
+    }
+
+    /** A guess at the size of the next records, of which there must be some. */
+    double bytesPerRecord(TopicView view) {
+        return offset != reportedEnd && lastBytesPerRecord > 0
+                ? lastBytesPerRecord
+                : (double) Math.max(1, bytesBehind(view)) / (double) (endOf(view) - offset);
+    }
+
+    /** For a topic with a backlog that is about to be read. */
+    RecordReader.Turn turn(long nowNanos) {
+        if (!passedOver) {
+            passedOver = true;
+            passedOverAtNanos = nowNanos;
+        }
+        long waited = nowNanos - passedOverAtNanos;
+        if (failed) {
+            return waited < RETRY_NANOS ? RecordReader.Turn.DOUBTFUL : RecordReader.Turn.URGENT;
+        }
+        return offset == reportedEnd || waited > PATIENCE_NANOS ? RecordReader.Turn.URGENT : RecordReader.Turn.BEHIND;
     }
 
     /** Whether the client would learn anything from this. A live reader has no use for the end of a quiet topic. */
@@ -169,7 +208,8 @@ final class SessionCursor {
         TopicView view = finding.view();
         return owesReport
                 || finding.end() != reportedEnd
-                || (view != null && view.deletedBefore() != reportedDeletedBefore);
+                || (view != null
+                        && (view.deletedBefore() != reportedDeletedBefore || view.end() != reportedHighWatermark));
     }
 
     /**
@@ -181,8 +221,14 @@ final class SessionCursor {
         reportedEnd = finding.error() == Errors.NONE ? finding.end() : UNREPORTED;
         TopicView view = finding.view();
         owesReport = false;
+        if (finding.hasRecords() || !finding.hasBacklog()) {
+            passedOver = false;
+            failed = finding.error() == Errors.KAFKA_STORAGE_ERROR;
+            lastBytesPerRecord = finding.hasRecords() ? (float) finding.bytesPerRecord() : 0;
+        }
         reportedDeletedBefore = view == null ? 0 : view.deletedBefore();
-        bytesAtReportedEnd = view == null ? 0 : view.bytesAppended();
+        reportedHighWatermark = view == null ? 0 : view.end();
+        bytesAtReportedEnd = view == null ? 0 : view.bytesAppended() - view.estimatedBytesFrom(finding.end());
         unread = isLive() && finding.hasBacklog() ? finding.view() : null;
     }
 }
