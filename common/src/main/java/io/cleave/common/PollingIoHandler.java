@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * its interrupts. A wake-up costs the two threads involved about as much as a small request does.
  */
 public final class PollingIoHandler implements IoHandler {
-    public static final IoHandlerContext WITHOUT_BLOCKING = new IoHandlerContext() {
+    static final IoHandlerContext WITHOUT_BLOCKING = new IoHandlerContext() {
         @Override
         public boolean canBlock() {
             return false;

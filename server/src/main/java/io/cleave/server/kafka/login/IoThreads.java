@@ -1,7 +1,5 @@
 package io.cleave.server.kafka.login;
 
-import java.util.concurrent.Executor;
-import io.netty.channel.IoHandlerFactory;
 import io.cleave.server.util.TimeSlices;
 import io.cleave.common.PollingIoHandler;
 import io.netty.channel.IoEventLoop;
@@ -29,16 +27,10 @@ final class IoThreads extends MultiThreadIoEventLoopGroup {
         super(
                 usual == 1 ? 1 : 2 * usual,
                 TimeSlices.shortFor(new DefaultThreadFactory("kafka-io", true)),
-                PollingIoHandler.newFactory(PollingIoHandler.Tasks.WAKE_THREAD),
-new SharedPoller(() -> usual > 1 && connections.getAsInt() >= usual * CONNECTIONS_PER_THREAD));
+                PollingIoHandler.newFactory(PollingIoHandler.Tasks.WAKE_THREAD));
         this.usual = usual;
         this.connections = connections;
         forEach(loop -> loops.add((IoEventLoop) loop));
-    }
-
-    @Override
-    protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlers, Object... poller) {
-        return new IoLoop(this, executor, handlers, (SharedPoller) poller[0]);
     }
 
     /** The second set takes the new connections until it has as many as the first. */
