@@ -1,13 +1,13 @@
 package io.cleave.gateway.produce;
 
+import io.cleave.client.internal.transport.Transport;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.server.kafka.common.Batches;
+import io.cleave.server.kafka.produce.ProduceApi;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import java.util.EnumSet;
-import io.cleave.client.internal.transport.Transport;
-import io.cleave.server.kafka.produce.ProduceApi;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,8 @@ final class PartitionQueue {
     private static final int MAX_JOINED_BATCHES = 5;
 
     /** What an owner may say of a batch only because it hasn't stored the one before. */
-    private static final Set<Errors> OUT_OF_TURN = EnumSet.of(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, Errors.UNKNOWN_PRODUCER_ID, ProduceApi.BACK_THROUGH_GATEWAY.error());
+    private static final Set<Errors> OUT_OF_TURN = EnumSet.of(
+            Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, Errors.UNKNOWN_PRODUCER_ID, ProduceApi.BACK_THROUGH_GATEWAY.error());
 
     final Key key;
     final List<Batch> batches = new ArrayList<>(2);
@@ -86,7 +87,7 @@ final class PartitionQueue {
                 return false;
             }
         }
-        return oldest.records.getInt(Batches.SEQUENCE) > 0;
+        return oldest.records.getInt(Batches.SEQUENCE) > 0 && !Batches.isTransactional(oldest.records);
     }
 
     /**

@@ -90,7 +90,9 @@ class AppendRouterTest {
             rig.owners.objection = (value, queues) -> value.equals(writes.get(1).value) ? refusal : Errors.NONE;
             rig.settle();
 
-            assertThat(writes).extracting(write -> write.error).containsExactly(Errors.NONE, refusal, Errors.NOT_LEADER_OR_FOLLOWER);
+            assertThat(writes)
+                    .extracting(write -> write.error)
+                    .containsExactly(Errors.NONE, refusal, Errors.NOT_LEADER_OR_FOLLOWER);
             assertThat(rig.held).hasValue(0);
         }
     }

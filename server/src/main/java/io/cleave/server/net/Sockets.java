@@ -43,7 +43,9 @@ public final class Sockets {
 
     private static EventLoopGroup threads(ThreadFactory factory, int count) {
         return new MultiThreadIoEventLoopGroup(
-                count, TimeSlices.shortFor(factory), Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+                count,
+                TimeSlices.shortFor(factory),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 
     /** @param unacknowledgedMs after which a connection whose bytes don't get through is given up */

@@ -230,9 +230,7 @@ final class PartitionQueue {
         while (!window.isEmpty() && window.get(0).isStored()) {
             complete(window.remove(0));
         }
-        boolean mustRestart = broken
-                ? !hasAttemptUnderWay()
-                : window.isEmpty() && next.isExhausted();
+        boolean mustRestart = broken ? !hasAttemptUnderWay() : window.isEmpty() && next.isExhausted();
         if (mustRestart) {
             restart();
         }

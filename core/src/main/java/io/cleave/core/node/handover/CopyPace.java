@@ -7,7 +7,7 @@ import java.time.Duration;
 /**
  * How often a {@link MetadataCopy} pulls, and for how many topics, unless an operator has set the pace.
  *
- * <p>A busy source has little of its thread to spare, so its destinations together pull only somewhat faster than its writers
+ * <p>A busy source has little of its thread to spare, so its destinations together pull only about twice as fast as its writers
  * can change topics. Each pass is faster than the last, so that they shrink even if the load grows. See journal/worst-second.md.
  */
 final class CopyPace {
@@ -22,7 +22,8 @@ final class CopyPace {
     /** In appends a second. */
     private static final double BUSY_LOAD = 10_000;
 
-    private static final double TOPICS_PER_SECOND_ABOVE_LOAD = 40_000;
+    private static final double LEAST_TOPICS_PER_SECOND = 40_000;
+    private static final double TOPICS_PER_APPEND = 2;
     private static final double LONGEST_FIRST_PASS_SECONDS = 0.5;
     private static final double SPEED_UP_PER_PASS = 1.25;
 
@@ -43,7 +44,7 @@ final class CopyPace {
         for (Child each : split.children()) {
             load += each.load();
         }
-        double gentle = (load + TOPICS_PER_SECOND_ABOVE_LOAD) * shareOf(split, child);
+        double gentle = (LEAST_TOPICS_PER_SECOND + TOPICS_PER_APPEND * load) * shareOf(split, child);
         return load >= BUSY_LOAD
                 ? new CopyPace(chunkTopics, Math.max(gentle, child.topics() / LONGEST_FIRST_PASS_SECONDS))
                 : fullSpeed(chunkTopics);
@@ -65,7 +66,9 @@ final class CopyPace {
 
     int limit(boolean isFirstPass) {
         double needed = topicsPerSecond * LEAST_GAP_NANOS / 1e9 / CopyPass.TARGET_FILL;
-        return isFirstPass ? chunkTopics : (int) Math.max(chunkTopics, Math.min(LARGE_CHUNK_FACTOR * chunkTopics, needed));
+        return isFirstPass
+                ? chunkTopics
+                : (int) Math.max(chunkTopics, Math.min(LARGE_CHUNK_FACTOR * chunkTopics, needed));
     }
 
     void passEnded() {

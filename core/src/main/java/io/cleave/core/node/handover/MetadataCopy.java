@@ -63,7 +63,13 @@ final class MetadataCopy {
     private long sealAskedAtNanos;
     private boolean complete;
 
-    MetadataCopy(OwnerState state, NodeEnvironment environment, int chunkTopics, CopyPace ownPace, Stage stage, CopyCursor cursor) {
+    MetadataCopy(
+            OwnerState state,
+            NodeEnvironment environment,
+            int chunkTopics,
+            CopyPace ownPace,
+            Stage stage,
+            CopyCursor cursor) {
         this.state = state;
         this.environment = environment;
         this.chunkTopics = chunkTopics;
@@ -126,8 +132,7 @@ final class MetadataCopy {
 
     private void openSlice(boolean owned, double pace, long now) {
         boolean onTheBeat = pass != null && pace == 0 && !sealing;
-        openedAtNanos =
-                onTheBeat ? Math.max(openedAtNanos + ownPace.gapNanos(), now - MAX_CATCH_UP_NANOS) : now;
+        openedAtNanos = onTheBeat ? Math.max(openedAtNanos + ownPace.gapNanos(), now - MAX_CATCH_UP_NANOS) : now;
         if (pass == null) {
             if (isBetweenPasses()) {
                 // Changes pile up during a rest, so open passes go before the sealed one for as long as they halve.

@@ -1,7 +1,7 @@
 package io.cleave.server.kafka.login;
 
-import io.cleave.server.util.TimeSlices;
 import io.cleave.common.PollingIoHandler;
+import io.cleave.server.util.TimeSlices;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
