@@ -160,7 +160,7 @@ public final class Fetcher {
             }
         });
         Poll poll = new Poll(
-                new PollReport(api, request, session, mode, response),
+                new PollReport(api, request, session, mode, knowsTransactions(request, asked), response),
                 asked,
                 appetite,
                 ahead,
@@ -172,6 +172,12 @@ public final class Fetcher {
             poll.hurry();
         }
         poll.start();
+    }
+
+    private static boolean knowsTransactions(KafkaRequest request, FetchRequestData asked) {
+        return request.tags().ringVersion().isEmpty()
+                || FetchMessages.readsCommitted(asked)
+                || asked.unknownTaggedFields().stream().anyMatch(field -> field.tag() == Tags.READS_UNCOMMITTED);
     }
 
     private void finished(Session session) {
