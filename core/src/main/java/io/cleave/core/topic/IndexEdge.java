@@ -4,7 +4,6 @@ import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.log.RecordPosition;
-import java.util.List;
 
 /**
  * The right edge of a topic's index, an append-only tree whose full nodes live in logs. It works like a counter in base
@@ -57,27 +56,49 @@ final class IndexEdge {
     }
 
     void writeFullNode(ByteWriter out) {
-        Pointer.writeAll(lastNodeOf(Pointer.readAll(new ByteReader(pointers.toBytes()))), out);
+        byte[] edge = pointers.toBytes();
+        PointerCursor first = cursorAt(edge, beforeLastNode(edge));
+        first.pointer().writeTo(out, 0);
+        out.raw(edge, first.end(), edge.length - first.end());
     }
 
     /** Replaces the full node's pointers with one to where that node was written. */
     void fold(RecordPosition node) {
-        List<Pointer> edge = Pointer.readAll(new ByteReader(pointers.toBytes()));
-        List<Pointer> children = lastNodeOf(edge);
-        Pointer parent = Pointer.toNode(children, node);
-        children.clear();
-        edge.add(parent);
-        pointers.truncate(0);
-        Pointer.writeAll(edge, pointers);
+        byte[] edge = pointers.toBytes();
+        int kept = beforeLastNode(edge);
+        PointerCursor cursor = cursorAt(edge, kept - 1);
+        long lastKeptLog = cursor.log();
+        pointers.truncate(cursor.end());
+        Pointer parent = parentOfRest(cursor, node);
+        parent.writeTo(pointers, lastKeptLog);
         lastLog = node.logId();
-        boolean carries = edge.size() >= FANOUT && lastNodeOf(edge).get(0).level() == parent.level();
+        int eldest = kept + 1 - FANOUT;
+        boolean carries = eldest >= 0 && cursorAt(edge, eldest).pointer().level() == parent.level();
         unfolded = carries ? FANOUT : 0;
     }
 
-    private static List<Pointer> lastNodeOf(List<Pointer> edge) {
-        if (edge.size() < FANOUT) {
+    private static Pointer parentOfRest(PointerCursor children, RecordPosition node) {
+        children.next();
+        Pointer first = children.pointer();
+        boolean mixed = false;
+        do {
+            mixed |= children.isMixed() || children.log() != node.logId();
+        } while (children.next());
+        return new Pointer(first.offset(), first.level() + 1, mixed, node);
+    }
+
+    /** How many pointers come before the last node's. */
+    private static int beforeLastNode(byte[] edge) {
+        int count = new PointerCursor(new ByteReader(edge)).advance(Integer.MAX_VALUE);
+        if (count < FANOUT) {
             throw new MalformedException("a topic's index has fewer pointers than it says");
         }
-        return edge.subList(edge.size() - FANOUT, edge.size());
+        return count - FANOUT;
+    }
+
+    private static PointerCursor cursorAt(byte[] edge, int place) {
+        PointerCursor cursor = new PointerCursor(new ByteReader(edge));
+        cursor.advance(place + 1);
+        return cursor;
     }
 }

@@ -13,11 +13,6 @@ import java.util.List;
  * @param mixed whether anything below it is in another log, and so expires at another time
  */
 record Pointer(long offset, int level, boolean mixed, RecordPosition position) {
-    static Pointer toNode(List<Pointer> children, RecordPosition node) {
-        boolean mixed = children.stream().anyMatch(child -> child.mixed || child.position.logId() != node.logId());
-        return new Pointer(children.get(0).offset, children.get(0).level + 1, mixed, node);
-    }
-
     /** Names the log only where it differs from the previous pointer's, which is once a hand-over. */
     void writeTo(ByteWriter out, long previousLog) {
         boolean newLog = position.logId() != previousLog;
@@ -28,22 +23,10 @@ record Pointer(long offset, int level, boolean mixed, RecordPosition position) {
         out.varint(position.entry()).varint(offset);
     }
 
-    static void writeAll(List<Pointer> pointers, ByteWriter out) {
-        long log = 0;
-        for (Pointer pointer : pointers) {
-            pointer.writeTo(out, log);
-            log = pointer.position.logId();
-        }
-    }
-
     static List<Pointer> readAll(ByteReader in) {
         List<Pointer> pointers = new ArrayList<>(IndexEdge.FANOUT);
-        long log = 0;
-        while (in.remaining() > 0) {
-            long packed = in.varint();
-            log = (packed & 1) == 0 ? log : in.varint();
-            RecordPosition position = new RecordPosition(log, in.varint(), (int) (packed >>> 6));
-            pointers.add(new Pointer(in.varint(), (int) (packed >>> 1 & 15), (packed & 32) != 0, position));
+        for (PointerCursor cursor = new PointerCursor(in); cursor.next(); ) {
+            pointers.add(cursor.pointer());
         }
         return pointers;
     }

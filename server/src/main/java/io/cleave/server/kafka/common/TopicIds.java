@@ -4,7 +4,6 @@ import io.cleave.common.Tags;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TopicId;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -41,7 +40,10 @@ public final class TopicIds {
 
     /** Partition 0 of a topic that a producer or a gateway writes to. */
     public static PartitionRef firstPartition(TopicProduceData topic) {
-        for (RawTaggedField field : topic.name().isEmpty() ? topic.unknownTaggedFields() : List.<RawTaggedField>of()) {
+        if (!topic.name().isEmpty()) {
+            return partition(topic.name(), topic.topicId(), 0);
+        }
+        for (RawTaggedField field : topic.unknownTaggedFields()) {
             if (field.tag() == Tags.TOPIC_ID && field.size() == BYTES) {
                 ByteBuffer id = ByteBuffer.wrap(field.data());
                 return PartitionRef.identified(new TopicId(id.getLong(), id.getLong()), 0);

@@ -138,6 +138,7 @@ public final class ProduceApi {
     private final class Production {
         private final KafkaRequest request;
         private final short acks;
+        private final ProducerKind clientsKind;
         private final boolean isRelayed;
         private final @Nullable ProducerTransaction transaction;
         private final BatchChecker checker;
@@ -164,6 +165,7 @@ public final class ProduceApi {
             this.decisions = decisions;
             this.request = request;
             acks = asked.acks();
+            clientsKind = ProducerKind.of(request);
             isRelayed = asked.relayTicket() != null;
             transaction = asked.transaction();
             response = new ProduceAnswer(asked.topics());
@@ -298,7 +300,7 @@ public final class ProduceApi {
             }
             if (refusal == null) {
                 awaited.add(place);
-                kinds.add(request.tags().isFromGateway() ? ProducerKind.taggedOn(data) : ProducerKind.of(request));
+                kinds.add(request.tags().isFromGateway() ? ProducerKind.taggedOn(data) : clientsKind);
             } else {
                 refuse(place, refusal);
             }
