@@ -56,7 +56,7 @@ import org.slf4j.LoggerFactory;
 /** Joins a {@link Node} to its logs, its peers and its clients. */
 public final class NodeRole implements Monitored, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeRole.class);
-    private static final Duration MAX_WARMUP_DELAY = Duration.ofMinutes(1);
+    private static final Duration MAX_WARMUP_DELAY = Duration.ofMinutes(10);
     private static final Duration IDLE_ANSWER_AFTER = Duration.ofMillis(800);
     private static final int MAX_QUEUED_MESSAGES = 1024;
 
