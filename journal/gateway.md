@@ -22,7 +22,7 @@ A producer may have five requests in flight, and the path can change between any
 | Pipeline, and rely on the owner's sequence check, as Cleave's client does. | That does nothing for producers that aren't idempotent. The gateway would also have to tell the out-of-order errors that it caused from real ones. |
 | **One attempt at a time for each connection and topic, which carries all their waiting batches.** | Chosen. An owner settles one request's batches for a topic together, so nothing can overtake. |
 
-The price is that a batch may wait for one earlier round trip. We didn't build the pipelined version, so that price isn't measured.
+The price is that a batch may wait for one earlier round trip. An idempotent producer's batches [now join the attempt under way](worst-second.md#the-gateways-one-attempt).
 
 `AppendRouterTest` runs 2,000 seeded histories of moves, lost answers and late requests, and checks every answer against what was stored.
 

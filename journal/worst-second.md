@@ -1,0 +1,3 @@
+# What a split's worst second waits for
+
+## The gateway's one attempt
