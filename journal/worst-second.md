@@ -1,3 +1,97 @@
 # What a split's worst second waits for
 
-## The gateway's one attempt
+## The problem
+
+After [route versions](route-versions.md) and [the new append path](append-path.md), every workload with a split still missed its target. We had been
+working on the cutover itself, so we began by checking whether that is where the time goes. It isn't.
+
+`measure --worst-moments` now prints the waits around the cutover in steps of 4 and 40 ms. It also reads every thread's time on a core and in the run queue 50 times a second, and names
+those that stood out at each bad moment, with the CPU that the host withheld just then. The runs below were cut short a few seconds after the split, on otherwise idle 32-core virtual machines.
+**Unless it says otherwise, each figure is one run.** Cutting left one run of self-relief with a second split open, and no other run reported a failure.
+
+## The timeline
+
+These are the means of the slowest tenth of the appends that were due in each step, in ms, at `63cb835c`. Time counts from when the first client has the new ring.
+
+| | before the intent | the copy, from -400 to -40 ms | the seal, from -20 to +8 ms | from +40 to +400 ms |
+| --- | ---: | ---: | ---: | ---: |
+| hot-split | 5 to 6 | 5 to 15 | 8 to 15 | 5 to 8 |
+| mixed-traffic | 10 to 12 | **up to 59** | 19 to 29 | 9 to 23 |
+| self-relief | 16 to 31 | **up to 240** | 59 to 89, and falling | 11 to 38 |
+
+- **The store's commits are in nobody's way**, since the source serves until the seal.
+- **The seal and the refused append's second round trip** last about 20 ms, and add at most 10 ms in hot-split. A second's p99 allows 10 ms' worth of appends to be slower, so this uses about half of that.
+- **The destination is hardly cold.** Its waits were back to normal 12 ms after the cutover in hot-split, and after 30 in mixed-traffic. With the rehearsal played, a log of loaded classes showed
+  none on either node's own thread. It showed two lambdas being linked on the clients' threads inside the pause, which are now gone.
+- **The copy is what hurts.** Each destination pulled a chunk every 2 ms, and chunks after the first pass were four times as large. That is all of a hot owner's thread.
+- **Hot-split's worst seconds weren't the split's.** The hot log stalled for 20 ms every two seconds, while a bookie changed files or flushed its index.
+- **On one core the collector never stopped.** It was among the busiest threads at nearly every bad moment. A cycle that takes 0.2 s on a free core takes a second there, and ZGC then begins the next at once.
+- **Mixed-traffic falls behind when the host withholds CPU.** Its burst needs about 24 of the 32 cores. With 4 withheld on average its worst second was 1.2 to 3 s, before the split as after it, and
+  with none 56 ms. We take the earlier run of 1,491 ms for one of those, but it wasn't sampled.
+
+## What was changed
+
+### The copy's pace
+
+All destinations now share one pace, which depends on the partition's load (`CopyPace`). After the cutover's commit, open passes go on for as long as they halve, so that the sealed one is small.
+
+| topics a second | self-relief's worst second, ms | from its intent to its cutover, s | overloaded-split's split, s |
+| --- | --- | --- | --- |
+| 190,000 for each destination, and four times that in later passes | 220, 315 | 0.34 | 1.3 |
+| 40,000 plus the load | 171, 203 | 0.90, 0.86 | **2.3**, against a limit of 1.5 |
+
+So the gentlest pace lowers the peak, but an owner with nothing to spare then suffers for longer. We shipped 40,000 plus twice the load.
+
+### The heap's soft limit
+
+`SoftHeapLimit` triples the limit while the collector runs for over 30% of the time. In a loop that parses, stores and answers appends to 50,000 topics, held to one core, the whole process then took
+24 s of CPU instead of 37, fresh memory included. An append took its own thread 2.2 µs instead of 2.9.
+
+A higher limit for every node would cost each a gigabyte. Raising it whenever a node is merely hot would have the appends touch fresh memory, where a free core collects at no cost to them.
+
+### Less garbage
+
+Folding a topic's index made two objects of every pointer, twice over, and each batch worked out its client's kind again. Without those the same loop makes 1,420 bytes of garbage for each append instead of 1,803.
+Its CPU time didn't change measurably. The old and the new folding gave the same bytes in 280,000 random folds.
+
+### Short time slices
+
+Lower priorities give the compilers and the collector less of a core, but once one of them runs it keeps the core for its slice. `TimeSlices` asks for slices of 0.1 ms for the threads that appends wait for.
+In a C program, two threads that each wanted 40% of a core shared it with a busy one at nice 10.
+
+| their slices | p99 of the delay in waking, ms |
+| --- | ---: |
+| the default, 2.8 ms | 4.7, 4.8 |
+| 1 ms | 1.2, 0.6 |
+| 0.1 ms | 0.6, 0.6 |
+
+With one thread that wanted 17% there was no difference. **In self-relief we couldn't see the gain**: an ordinary second's p99 was 20 to 30 ms without, and 12 to 44 with.
+
+### The gateway's one attempt
+
+An idempotent producer's later batches now join the attempt that is under way, over the same connection. Once one isn't stored the attempt takes no more, and is judged as a whole by the old rules. A first
+batch, a transactional one and an impatient producer's still go alone.
+
+**Stock-clients showed no gain**: its median was 7.4 ms before and 7.5 after, and its worst second 21 and 20. Kafka's producer lingers for 5 ms by default, which is longer than a round trip.
+
+### Smaller things, none of them timed alone
+
+- The client left up to 40 ms between requests to a slow node, to make them fewer. It now sends once 32 topics are waiting.
+- On a full machine the rehearsal was put off for a minute, and then all nodes played it at once. In one run on a crowded machine that took two cores during the split. It now waits for up to ten minutes.
+
+## What lost
+
+| option | result |
+| --- | --- |
+| G1 with a young heap of 256 MB | The hot owner paused for 7 to 33 ms. Hot-split's cores were 5.9 against 6.1, and mixed-traffic's 16.0 against 16.7, with ten seconds of 25 ms or more instead of four. It did help on one core, with 132 ms against 220 in self-relief, and `one-core.options` already has it. |
+| One I/O thread that polls for all four while a node is cool (`8428d1ad`) | The port took 4.9 cores against 5.2 in mixed-traffic's burst, polling every 1 or 2 ms. Those runs were starved, so the gain may be larger, but it costs latency and passes event loops between threads. |
+| Remembering the page and the place of the last topic found | No change in the loop. |
+| Compiling after 1,000 calls instead of 5,000 | Self-relief's ordinary seconds had 12 to 21 ms instead of 12 to 44, but its worst had 289. No difference in the loop, in four runs each. |
+| Cheaper profiles in the first compiler's code | Such code takes 16 µs an append, against 8 without profiles and 3.5 once optimised. Leaving out branches and types gave 12. |
+| Forwarding a refused append from the source | Not built, since the timeline shows so little to gain. |
+
+## Wrong guesses
+
+- That the cold destination and the extra round trip were the cause. We had said so for two rounds of work without a timeline.
+- That a third of a thread's time in the run queue, on a machine with 20 idle cores, meant that it was queueing behind the compilers. A thread that mostly sleeps displaces them at once.
+  We now take that time for the waking of idle virtual cores.
