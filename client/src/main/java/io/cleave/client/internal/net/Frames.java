@@ -13,7 +13,6 @@ import io.cleave.core.table.Incarnation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
-import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -53,8 +52,6 @@ final class Frames {
             ApiKeys.ADD_OFFSETS_TO_TXN,
             ApiKeys.END_TXN,
             ApiKeys.TXN_OFFSET_COMMIT);
-
-    private static final Comparator<RawTaggedField> BY_TAG = Comparator.comparingInt(RawTaggedField::tag);
 
     private Frames() {}
 
@@ -102,7 +99,6 @@ final class Frames {
                     ticket == null ? node : Incarnation.ofLog(ticket.ownerLog()).node());
             if (version < ring.version()) {
                 tags.add(tag(Tags.ROUTE_VERSION, version));
-                tags.sort(BY_TAG);
             }
         }
     }
