@@ -24,6 +24,10 @@ public final class WorstMoments {
     private record Key(int topic, long number) {}
 
     private record Wait(Entry.Sent sent, Entry.Attempted stored) {
+        Key key() {
+            return new Key(sent.topic(), sent.number());
+        }
+
         long micros() {
             return stored.at() - sent.dueAt();
         }
@@ -33,6 +37,7 @@ public final class WorstMoments {
         History history = new History(Path.of(args[0]));
         Map<Key, Entry.Sent> open = new HashMap<>();
         List<Wait> waits = new ArrayList<>();
+        List<Entry.Attempted> refused = new ArrayList<>();
         TreeMap<Long, Long> ringTakenAt = new TreeMap<>();
         for (int shard = 0; shard < history.shards(); shard++) {
             history.read(shard, entry -> {
@@ -40,6 +45,8 @@ public final class WorstMoments {
                     open.put(new Key(sent.topic(), sent.number()), sent);
                 } else if (entry instanceof Entry.Attempted attempt && attempt.fate() == Entry.Fate.STORED) {
                     waits.add(new Wait(open.remove(new Key(attempt.topic(), attempt.number())), attempt));
+                } else if (entry instanceof Entry.Attempted attempt && attempt.fate() == Entry.Fate.NOT_STORED) {
+                    refused.add(attempt);
                 } else if (entry instanceof Entry.RingTaken ring) {
                     ringTakenAt.merge(ring.version(), ring.at(), Math::min);
                 }
@@ -55,6 +62,7 @@ public final class WorstMoments {
         waits.removeIf(wait -> wait.sent.dueAt() <= start);
         showTimeline(waits, zero, -800, 400, 40);
         showTimeline(waits, zero, -40, 60, 4);
+        showRefused(refused, waits, zero);
         showWorst(slowestTenths(waits, zero, STEP_MICROS), zero);
     }
 
@@ -74,6 +82,24 @@ public final class WorstMoments {
                     step == 0 ? " | %.0f" : " %.0f", meanMillis(steps.getOrDefault(step, List.of()), Wait::micros));
         }
         System.out.println();
+    }
+
+    private static void showRefused(List<Entry.Attempted> refused, List<Wait> waits, long zero) {
+        Map<Key, Entry.Attempted> near = refused.stream()
+                .filter(attempt -> Math.abs(attempt.at() - zero) < 1_000_000)
+                .collect(Collectors.toMap(each -> new Key(each.topic(), each.number()), each -> each, (a, b) -> a));
+        System.out.printf("of %d refused, the first sent/refused/resent/stored at", near.size());
+        waits.stream()
+                .filter(wait -> near.containsKey(wait.key()))
+                .sorted(Comparator.comparingLong(wait -> wait.sent.dueAt()))
+                .limit(3)
+                .forEach(wait -> System.out.printf(
+                        " %.1f/%.1f/%.1f/%.1f",
+                        (near.get(wait.key()).sentAt() - zero) / 1e3,
+                        (near.get(wait.key()).at() - zero) / 1e3,
+                        (wait.stored.sentAt() - zero) / 1e3,
+                        (wait.stored.at() - zero) / 1e3));
+        System.out.println(" ms");
     }
 
     /** The cutover is shown whether or not it was among the worst. */

@@ -140,12 +140,15 @@ public final class Tags {
      */
     public static final int READS_UNCOMMITTED = 10_086;
 
+    /** Linked ahead, since many a client first has two tags to sort in the middle of a cutover. */
+    private static final Comparator<RawTaggedField> RISING = Comparator.comparingInt(RawTaggedField::tag);
+
     private Tags() {}
 
     /** The protocol wants a message's tags in rising order. Its encoder sees to that, so they may be added in any. */
     public static void putInOrder(ApiMessage message) {
         if (message.unknownTaggedFields().size() > 1) {
-            message.unknownTaggedFields().sort(Comparator.comparingInt(RawTaggedField::tag));
+            message.unknownTaggedFields().sort(RISING);
         }
     }
 

@@ -99,6 +99,7 @@ final class Frames {
                     ticket == null ? node : Incarnation.ofLog(ticket.ownerLog()).node());
             if (version < ring.version()) {
                 tags.add(tag(Tags.ROUTE_VERSION, version));
+                Tags.putInOrder(request);
             }
         }
     }
