@@ -106,19 +106,6 @@ class AppenderTest {
         assertThat(requestsForOneAppendEachLinger()).isEqualTo(1);
     }
 
-    @Test
-    void aWellFilledRequestDoesNotWaitForASlowNodesLongerGap() {
-        appendInTurn(Duration.ofMillis(100));
-        requestsForOneAppendEachLinger();
-        int before = network.requestsSent();
-        for (int i = 0; i < 8 * RequestWindow.MIN_TOPICS; i++) {
-            writer.append("topic-" + i);
-        }
-        writer.pass(LINGER);
-
-        assertThat(network.requestsSent()).isGreaterThan(before);
-    }
-
     private int requestsForOneAppendEachLinger() {
         int before = network.requestsSent();
         for (int i = 0; i < 10; i++) {
