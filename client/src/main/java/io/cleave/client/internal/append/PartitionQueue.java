@@ -188,7 +188,13 @@ final class PartitionQueue {
     }
 
     boolean hasAttemptUnderWay() {
-        return window.stream().anyMatch(batch -> batch.flight != null);
+        // No lambda, since a cutover is the first to come here, and appends would wait while it was linked.
+        for (Batch batch : window) {
+            if (batch.flight != null) {
+                return true;
+            }
+        }
+        return false;
     }
 
     boolean hasAppendFromBefore(long nanos) {
@@ -224,9 +230,7 @@ final class PartitionQueue {
         while (!window.isEmpty() && window.get(0).isStored()) {
             complete(window.remove(0));
         }
-        boolean mustRestart = broken
-                ? window.stream().allMatch(batch -> batch.flight == null)
-                : window.isEmpty() && next.isExhausted();
+        boolean mustRestart = broken ? !hasAttemptUnderWay() : window.isEmpty() && next.isExhausted();
         if (mustRestart) {
             restart();
         }

@@ -13,7 +13,6 @@ import io.cleave.core.table.Incarnation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
-import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -100,7 +99,7 @@ final class Frames {
                     ticket == null ? node : Incarnation.ofLog(ticket.ownerLog()).node());
             if (version < ring.version()) {
                 tags.add(tag(Tags.ROUTE_VERSION, version));
-                tags.sort(Comparator.comparingInt(RawTaggedField::tag));
+                Tags.putInOrder(request);
             }
         }
     }
