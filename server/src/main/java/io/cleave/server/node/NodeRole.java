@@ -3,6 +3,7 @@ package io.cleave.server.node;
 import io.cleave.common.SystemClock;
 import io.cleave.core.Invariant;
 import io.cleave.core.lifecycle.PartitionDriver;
+import io.cleave.core.log.KnownStarts;
 import io.cleave.core.metrics.LatencyTotal;
 import io.cleave.core.node.Node;
 import io.cleave.core.node.state.NodeEnvironment;
@@ -280,6 +281,13 @@ public final class NodeRole implements Monitored, AutoCloseable {
         return answer;
     }
 
+    /** The rehearsal's logs are in memory, so a hand-over's pause would otherwise be the first to run this code. */
+    private void warmUpLogs(long ownLog) {
+        var unused = logs.logs().knownStarts();
+        logs.logs().learn(KnownStarts.NONE);
+        logs.warmUp(ownLog);
+    }
+
     private void sampleMachine() {
         int percent = machineCpu.busyPercent();
         thread.post(unused -> node.setMachineBusyPercent(percent));
@@ -305,7 +313,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
         }
         if (warmupReadsLeft && node.isWritable()) {
             warmupReadsLeft = false;
-            node.incarnation().ifPresent(self -> background.execute(() -> logs.warmUp(self.logId())));
+            node.incarnation().ifPresent(self -> background.execute(() -> warmUpLogs(self.logId())));
         }
         List<Integer> relays = node.advice().relays();
         if (relays.isEmpty() != lastRelays.isEmpty()) {

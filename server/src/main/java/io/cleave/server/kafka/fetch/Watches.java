@@ -44,7 +44,9 @@ public final class Watches implements Broker.Watcher {
 
     @Override
     public void left(HashRange range) {
-        sessions.forEach(session -> session.left(range));
+        for (Session session : sessions) {
+            session.left(range);
+        }
     }
 
     /** A poll calls it before it asks what has changed. */
