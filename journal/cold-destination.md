@@ -87,11 +87,4 @@ typical one, and on these machines a typical second's p99 is 30 to 70 ms.
 **A frozen hot machine is still far from its goal of 1.5 s.** In one run of the model, the heir served the partition 0.82 s after the freeze, but
 the worst second was 3.1 s and the worst wait 5.2 s. The heir acknowledged only 21,000 appends in its first second. All 770 clients open a second
 connection for their scout, and then need two or three more round trips of 300 to 900 ms before their backlog of about 70 topics is through. Letting so small a
-backlog go with the scout would save those, and hasn't been tried.
-
-## Two questions for many machines
-
-Clients now look for a new ring after 150 ms, and send an heir up to 64 topics at once. Does the loss of the hot machine then cost under 1.5 s? That wait came from 770 clients returning to a node with
-about one core, which one machine can't show. `workloads/extra/hot-machine-loss.yaml` is the model above, and needs the same 20 machines and one for the store.
-
-And does `kestrel.yaml` meet its limits now that the append path has been rebuilt? It hasn't run at full size since.
+backlog go with the scout looked like the cure. [It wasn't the main cause](hot-machine-loss.md).

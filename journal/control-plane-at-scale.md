@@ -70,6 +70,10 @@ code since then is to blame isn't known. In calm traffic 24 cores were in use, o
 
 That last row is why filling now yields to busy machines. Its gain wasn't measured. [A run with 1,000 real nodes](#a-question-for-many-machines) followed.
 
+A fifth attempt, at 48f48fb2, had an idle machine whose host withheld under 1%. **It has no verdict either:** we had allowed it 690 s, and it was still reading back. Calm traffic took 25 cores, of which 6.6 were in `bookie-sync`, 5.3 in `node`
+and 2.8 in `kafka-io`. After the kill, the 400 JVMs took 100 s to start, with no core idle. The cut healed after 136 s and the split was done after 171. One holder kept the lease from the restart on.
+So the restart is bound by the CPU that a JVM's start costs, and [a class-data archive](full-restart.md#options-that-werent-built) is the next thing to try. Allow a run 15 minutes.
+
 ## Designs that lost
 
 - **A grace that lasts as long as nodes keep returning** is in fe57e41f. Its limit began anew with each tenth of the cluster, and no partition strayed in a restart of 100 s. But an absent node's partitions are promised

@@ -25,6 +25,9 @@ don't probe the real nodes' ports, so a real cluster costs each node one more ac
 
 **The goal was missed.** A wake-up costs 70 to 100 µs on this virtual machine, whatever it is for, so 0.01 cores allow about a hundred a second and no work. The guard's and the pause detector's thirty are safeguards, and were left.
 
+Since then `log-note` leaves its question with the node, which answers once it has acknowledged something or after 0.8 s. In a cluster of 14 idle nodes that thread then woke twice a second, where it had asked ten times.
+That should save about 2.5 ms of the 15.4, which still misses the goal. The measurement among 1,000 wasn't repeated.
+
 ## Wrong guesses
 
 - That the time went into walking 1,000 members. Little did. Most went into waking up with cold caches.
