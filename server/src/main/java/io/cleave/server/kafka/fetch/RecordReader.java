@@ -25,7 +25,9 @@ import java.util.function.Supplier;
 final class RecordReader {
     /** In the order in which they are read. */
     enum Turn {
-        /** Its reader keeps up with it, or has had nothing of it for too long. */
+        /** Its reader keeps up with it. */
+        CURRENT,
+        /** Its reader has had nothing of it for too long. */
         URGENT,
         BEHIND,
         /** Its last read failed, and another may take seconds to fail too. */
@@ -37,6 +39,11 @@ final class RecordReader {
 
     /** On slow storage a response is cut short after about this long, or its reader would take the node for dead. */
     private static final long TIME_BUDGET_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /** A large response is sent as it is once its reader has waited so long, unless finding its batches took longer. */
+    private static final long AWAITED_NANOS = Duration.ofMillis(25).toNanos();
+
+    private static final int LARGE_BYTES = 2 << 20;
 
     /** Reads that were made together fail together, so hearing of this many takes no longer than of one. */
     private static final int LATE_FAILURES = 8;
@@ -54,7 +61,10 @@ final class RecordReader {
     private final long startedAtNanos;
     private final List<PollResult> expired = new ArrayList<>();
 
+    private volatile long awaitedFromNanos;
+    private long locatedAtNanos;
     private int limitBytes;
+    private int adoptedBytes;
     private int keptBytes;
     private long wastedBytes;
     private int lateFailures;
@@ -67,6 +77,7 @@ final class RecordReader {
         this.memory = memory;
         this.maxBytes = maxBytes;
         startedAtNanos = clock.nanos();
+        awaitedFromNanos = startedAtNanos;
     }
 
     /** Completes on the given thread, or at once. A topic that can't be read gets its own error. */
@@ -76,26 +87,47 @@ final class RecordReader {
 
     /** The same, for a caller that isn't on the given thread. Only this call touches the topics' cursors. */
     CompletableFuture<Void> readElsewhere(List<PollResult> backlogs) {
+        awaitedFromNanos = startedAtNanos + TIME_BUDGET_NANOS;
         CompletableFuture<Void> start = new CompletableFuture<>();
         CompletableFuture<Void> read = read(backlogs, start);
         thread.execute(() -> start.complete(null));
         return read;
     }
 
+    /** The fetch has come for which it was told to {@link #readElsewhere}. */
+    void isAwaited() {
+        awaitedFromNanos = clock.nanos();
+    }
+
     private CompletableFuture<Void> read(List<PollResult> backlogs, CompletableFuture<Void> start) {
         Map<Turn, List<PollResult>> turns = new EnumMap<>(Turn.class);
+        boolean isTightWithoutSession = !backlogs.isEmpty()
+                && backlogs.get(0).cursor().session().id() == 0
+                && backlogs.stream().mapToDouble(Shares::mostBytesOf).sum() > maxBytes;
+        boolean isWide = backlogs.size() > Shares.FEW_TOPICS;
         for (PollResult topic : backlogs) {
             keptBytes += topic.bytes();
             if (!topic.hasAdopted()) {
-                turns.computeIfAbsent(topic.cursor().turn(startedAtNanos), absent -> new ArrayList<>())
+                // Without a session, nobody knows who has been passed over. Such clients put each topic first in turn.
+                boolean goesFirst = isTightWithoutSession
+                        && (turns.isEmpty() || (!isWide && topic.bytesBehind() < Shares.WORTHWHILE_BYTES));
+                turns.computeIfAbsent(
+                                goesFirst ? Turn.URGENT : topic.cursor().turn(startedAtNanos),
+                                absent -> new ArrayList<>())
                         .add(topic);
             }
         }
+        adoptedBytes = keptBytes;
+        // One topic among many lies thinly in the log, so much of it would be slow to read.
+        int parts = isTightWithoutSession && isWide ? Shares.FEW_TOPICS : 2;
         CompletableFuture<Void> all = start;
         for (Map.Entry<Turn, List<PollResult>> turn : turns.entrySet()) {
-            boolean leavesRoom = turn.getKey() == Turn.URGENT && turns.containsKey(Turn.BEHIND);
-            all = all.thenCompose(
-                    before -> takeTurn(turn.getValue(), leavesRoom ? (keptBytes + maxBytes) / 2 : maxBytes));
+            boolean leavesRoom = turns.keySet().stream()
+                    .anyMatch(other -> other.compareTo(turn.getKey()) > 0 && other != Turn.DOUBTFUL);
+            all = all.thenCompose(before -> takeTurn(
+                    turn.getKey(),
+                    turn.getValue(),
+                    leavesRoom ? keptBytes + (maxBytes - keptBytes) / parts : maxBytes));
         }
         return all.thenCompose(read -> findAborts(backlogs))
                 .thenCompose(read -> after(
@@ -115,14 +147,16 @@ final class RecordReader {
                 () -> DONE);
     }
 
-    private CompletableFuture<Void> takeTurn(List<PollResult> topics, int limit) {
+    private CompletableFuture<Void> takeTurn(Turn turn, List<PollResult> topics, int limit) {
         limitBytes = limit;
         full = keptBytes > 0 && (keptBytes >= limit || isLate());
         if (full) {
             return DONE;
         }
         List<PollResult> chosen = Shares.whoseTurnItIs(topics, limit - keptBytes);
-        return locate(chosen, new Shares(chosen, limit - keptBytes), new ArrayList<>());
+        // With smaller shares there is room for all of them, so log order passes none over again.
+        int sharedBytes = (limit - keptBytes) / (turn == Turn.URGENT && limit < maxBytes ? 2 : 1);
+        return locate(chosen, new Shares(chosen, sharedBytes), new ArrayList<>());
     }
 
     private CompletableFuture<Void> locate(
@@ -146,6 +180,7 @@ final class RecordReader {
 
     private CompletableFuture<Void> readLocated(
             List<PollResult> topics, Shares shares, List<CompletableFuture<List<BatchPlace>>> places) {
+        locatedAtNanos = clock.nanos();
         List<BatchPass.Run> runs = new ArrayList<>(places.size());
         List<Taker> copied = new ArrayList<>();
         for (int i = 0; i < places.size(); i++) {
@@ -194,7 +229,11 @@ final class RecordReader {
     }
 
     private boolean isLate() {
-        return clock.nanos() - startedAtNanos > TIME_BUDGET_NANOS;
+        long now = clock.nanos();
+        return now - startedAtNanos > TIME_BUDGET_NANOS
+                || (keptBytes - adoptedBytes >= LARGE_BYTES
+                        && now - awaitedFromNanos > AWAITED_NANOS
+                        && now - locatedAtNanos > locatedAtNanos - startedAtNanos);
     }
 
     /** However the first ends. */
