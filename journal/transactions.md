@@ -40,3 +40,20 @@ The simulation missed librdkafka's pipelining, since its producers were written 
 
 **Kafka 4.4** was asked 11 requests from 3 senders in 9 states. The first run differed only in repeats of EndTxn. Three of those differences had no reason, and were removed.
 [The rest are listed](../docs/reference/kafka-differences.md#transactions). Kafka commits the next transaction when an old client's EndTxn arrives late. It also gives an old request that it can't verify either of two errors, by chance.
+
+**The last epoch.** An id's epoch was raised to 32,700 by fencing it, and Java's producer then made 300 transactions. It went on under a new id, and a committed reader got exactly the 257 that were committed. Nobody made 70,000 real commits.
+
+## Measurements
+
+These are of 96dd54b0, on a virtual machine of 32 cores that ran nothing else. [The comparison](../comparison/README.md#transactions) has the runs beside Kafka: a median of 4.3 to 5.0 ms against 68 to 72 ms.
+The guess for Kafka had been about 25 ms. Most of its time is its brokers' backoff, since it takes 13.4 ms with a backoff of 1 ms.
+
+| workload, one run each | transactions | failed | their median | the slowest | plain appends' worst second |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `transactions-failover.yaml`: a coordinator is killed behind a gateway | 35,100 | 0 | 9.5 ms | 430 ms, of 1,000 allowed | 317 ms |
+| `transactions.yaml`: the hot split with 1,000 producers | 75,889 | 0 | 9.7 ms | 182 ms | **43 ms, of 25 allowed** |
+
+The second run met its other limits, with a split of 0.68 s and a worst wait of 62 ms. Its worst second before the split was already 24.7 ms. The cause of the miss isn't known.
+The host withheld 35 s of CPU during that run, against 3.5 s in the other. The lab's generator, which shares its JVM with the producers' 2,000 threads, was itself 8.5 ms late at the 99th percentile.
+
+A transactional batch wakes a node that is lingering, and the record of a finished transaction waits for the next change. Neither was timed by itself.
