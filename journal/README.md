@@ -360,6 +360,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A store with about 70,000 logs could not be checked](bugs/too-many-logs.md) | fixed |
 | [One torn block at the end of the store's log made each member throw its copy aside](bugs/torn-block-wipes-store.md) | fixed |
 | [librdkafka's transactional producer waited instead of failing](bugs/transactions-time-out.md) | fixed |
+| [A new librdkafka's consumer never joined its group](bugs/join-lost-with-bootstrap-connection.md) | fixed |
 | [Two processes with one store member's id could each be in a quorum](bugs/two-members-with-one-id.md) | fixed |
 | [An undrained node stayed empty if a partition had once been moved off it](bugs/undrained-stays-empty.md) | fixed |
 | [A kill while a store member wrote a snapshot made it throw its copy aside](bugs/unfinished-snapshot-wipes-store.md) | fixed |

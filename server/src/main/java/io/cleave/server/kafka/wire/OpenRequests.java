@@ -44,6 +44,7 @@ final class OpenRequests {
         private boolean query;
         private boolean fetch;
         private boolean metadata;
+        private boolean findsCoordinator;
 
         /** What it still has of the budget. */
         private int held;
@@ -107,6 +108,7 @@ final class OpenRequests {
     private final Queue<Slot> started = new ArrayDeque<>();
     private long bytes;
     private int queries;
+    private boolean hasSentMetadata;
 
     OpenRequests(long maxBytes) {
         this.maxBytes = maxBytes;
@@ -164,6 +166,7 @@ final class OpenRequests {
         slot.query = api != Api.PRODUCE;
         slot.fetch = api == Api.FETCH;
         slot.metadata = api == Api.METADATA;
+        slot.findsCoordinator = api == Api.FIND_COORDINATOR;
         queries += slot.query ? 1 : 0;
         started.add(slot);
     }
@@ -176,10 +179,17 @@ final class OpenRequests {
      */
     @Nullable
     Slot takeAnswered(boolean mayPassMetadata) {
+        boolean awaitsFirstMetadata = false;
         for (Iterator<Slot> slots = started.iterator(); slots.hasNext(); ) {
             Slot slot = slots.next();
+            if (awaitsFirstMetadata && slot.findsCoordinator) {
+                // That answer makes librdkafka drop a bootstrap connection. A consumer that had begun to join over it
+                // would hang.
+                continue;
+            }
             if (slot.response != null) {
                 slots.remove();
+                hasSentMetadata |= slot.metadata;
                 bytes -= slot.cost;
                 queries -= slot.query ? 1 : 0;
                 return slot;
@@ -187,6 +197,7 @@ final class OpenRequests {
             if (!mayPassMetadata || !slot.metadata) {
                 break;
             }
+            awaitsFirstMetadata = !hasSentMetadata;
         }
         return null;
     }
