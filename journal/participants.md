@@ -12,7 +12,8 @@ Cleave has no file for a topic, and a split must go on moving only a few hundred
 | A second index of the same kind as the topic's own | Built. The metadata grows with the logarithm of the aborts, and a topic without any pays nothing. |
 
 Each abort's record has the stable offset after it, so a search stops at the first that lies beyond the fetch. A reader that is past the last abort reads nothing. What is left is Kafka's own weakness:
-inside one long transaction, each fetch reads the records of all the aborts up to its end. That hasn't been measured.
+inside one long transaction, each fetch reads the records of all the aborts up to its end. With 10,000 aborts inside one transaction, on a busy machine, Java's consumer read the 20,000 records in 106 ms,
+against 84 ms under `read_uncommitted`. Fetches of 64 KiB took 833 ms, against 463 ms without the long transaction. So nothing more was built.
 
 The design had the index lead to the markers themselves. A separate record after the marker let markers be ordinary batches to all the reading code. The second index's nodes needed no kind of
 their own either: a node is written as soon as it is full, so a replay knows whose it is.
@@ -55,6 +56,9 @@ Under the old protocol an `End` drops the question with its writes. The epoch do
 | --- | --- |
 | directly, with librdkafka 2.0 | It passed at the first attempt. |
 | through a gateway, with librdkafka 2.14, and with Connect's exactly-once sources | Every balance was right. The check of Connect never passed, because it compared lines with their JSON envelopes. |
+| the same again | The confluent-kafka bank never started, because of [a bug outside transactions](bugs/join-lost-with-bootstrap-connection.md). |
 
 Eight safeguards of topics and groups were removed in turn, and the unit tests noticed seven. The eighth was the stable offset's bound on a pass of compaction. Without it no record is lost at once, but an
-open transaction's records count as compacted, so a value could outlive its tombstone. The test now checks that bound.
+open transaction's records count as compacted, so a value could outlive its tombstone. The test now checks that bound. `ParticipantRulesTest` notices the removal of each of five more, in grants, ends and inquiries.
+
+The full build found a mistake that these runs couldn't, since their readers all read committed records. A gateway added its new tag for other readers out of order, and they hung after a move.
