@@ -21,10 +21,13 @@ These are the means of the slowest tenth of the appends that were due in each st
 
 - **The store's commits are in nobody's way**, since the source serves until the seal.
 - **The seal and the refused append's second round trip** last about 20 ms, and add at most 10 ms in hot-split. A second's p99 allows 10 ms' worth of appends to be slower, so this uses about half of that.
-- **The destination is hardly cold.** Its waits were back to normal 12 ms after the cutover in hot-split, and after 30 in mixed-traffic. With the rehearsal played, a log of loaded classes showed
-  none on either node's own thread. It showed two lambdas being linked on the clients' threads inside the pause, which are now gone.
+- **The destination is hardly cold.** Its waits were back to normal 12 ms after the cutover in hot-split, and after 30 in mixed-traffic. The JVM threw away
+  no optimised code of an append on either node inside the pause.
+- **Half of the pause was cold code at the source and in the clients.** The first refusal came 9.5 ms after its request. The rehearsal's logs are in memory, so the seal was the first to ask where the real logs start,
+  and linking that took 3.5 ms of the source's thread. A starting node now asks once. Two lambdas that the clients linked just then are gone too. A log of loaded classes confirmed the first. The clients still lose two compiled methods.
 - **The copy is what hurts.** Each destination pulled a chunk every 2 ms, and chunks after the first pass were four times as large. That is all of a hot owner's thread.
-- **Hot-split's worst seconds weren't the split's.** The hot log stalled for 20 ms every two seconds, while a bookie changed files or flushed its index.
+- **Hot-split's worst seconds weren't the split's.** The hot owner stalled for 20 ms every few seconds. We blamed the bookies' changes of file and flushes of the index,
+  but timing those showed 1.3 ms at most. [The append path](append-path.md) goes on from there.
 - **On one core the collector never stopped.** It was among the busiest threads at nearly every bad moment. A cycle that takes 0.2 s on a free core takes a second there, and ZGC then begins the next at once.
 - **Mixed-traffic falls behind when the host withholds CPU.** Its burst needs about 24 of the 32 cores. With 4 withheld on average its worst second was 1.2 to 3 s, before the split as after it, and
   with none 56 ms. We take the earlier run of 1,491 ms for one of those, but it wasn't sampled.
@@ -74,9 +77,23 @@ batch, a transactional one and an impatient producer's still go alone.
 
 **Stock-clients showed no gain**: its median was 7.4 ms before and 7.5 after, and its worst second 21 and 20. Kafka's producer lingers for 5 ms by default, which is longer than a round trip.
 
+### A small writer beside a flood
+
+Each log let 2 MB of large appends queue for the disks. Three logs share each disk, so at 130 to 160 MB/s that is about 40 ms for each write, and Kafka's producer then waits for its five requests too. The window is now 512 KB.
+A request of 1 MB can't be let in by parts, so a smaller one would gain little.
+
+| window | machine | the small writer's median, ms | a log write's mean, ms | the flood, MB/s |
+| --- | --- | ---: | ---: | ---: |
+| 2 MB | idle | 158 | | 129 |
+| 2 MB | crowded | 64 | 23 | 164 |
+| 512 KB | crowded; the flood ended after two thirds of the writer's time | 12 | 6 | 313 |
+
+The last row also has the log's other changes of the same day, which probably explain its rate.
+
 ### Smaller things, none of them timed alone
 
 - The client left up to 40 ms between requests to a slow node, to make them fewer. It now sends once 32 topics are waiting.
+- The JVM stopped all threads up to once a second to tidy up. On a crowded machine those stops were 11%, 36% and 57% of a hot owner's stopped time in three runs, and the longest took 127 ms. They now come once a minute.
 - On a full machine the rehearsal was put off for a minute, and then all nodes played it at once. In one run on a crowded machine that took two cores during the split. It now waits for up to ten minutes.
 
 ## What lost
@@ -88,6 +105,7 @@ batch, a transactional one and an impatient producer's still go alone.
 | Remembering the page and the place of the last topic found | No change in the loop. |
 | Compiling after 1,000 calls instead of 5,000 | Self-relief's ordinary seconds had 12 to 21 ms instead of 12 to 44, but its worst had 289. No difference in the loop, in four runs each. |
 | Cheaper profiles in the first compiler's code | Such code takes 16 µs an append, against 8 without profiles and 3.5 once optimised. Leaving out branches and types gave 12. |
+| Four requests at once from the client instead of two | Hot-split's p99 fell by 0.4 ms, for 0.1 cores. Requests are what an owner with one core can least afford, so it stays at two. |
 | Forwarding a refused append from the source | Not built, since the timeline shows so little to gain. |
 
 ## Wrong guesses
