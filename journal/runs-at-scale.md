@@ -1,7 +1,7 @@
 # Timed runs on many machines
 
-This is the record of the runs at full size, with their commits. [The performance page](../docs/performance.md#a-split-among-400-nodes) has only the newest figures. The newest run
-of `kestrel.yaml` came after all of these, and is recorded [with the changes that it tested](cold-destination.md#at-full-size).
+This is the record of the runs at full size, with their commits. [The performance page](../docs/performance.md#a-split-among-400-nodes) has only the newest figures. The two newest runs
+of `kestrel.yaml` come first. The one before them is recorded [with the changes that it tested](cold-destination.md#at-full-size).
 
 Kestrel's full size on real machines: 400 nodes, 4,096 partitions, 2 million topics, 300,000 appends a second from 1,000
 producers, and gossip delayed by up to 4 s. Also real power losses, half an hour of random faults, and a million
@@ -10,6 +10,28 @@ simulated runs.
 No promise was broken in any full-size run that was checked. **The limits on waits are not met yet.** Outside the cutover, the hot topics
 now wait about as long as all others, but the cutover's own second had a p99 of 199 and 266 ms against a limit of 100. The journal explains
 [relays](relays.md), [what broke earlier](scale.md), and [what a cutover costs at this size](cutover-at-scale.md).
+
+## On the rebuilt append path
+
+Does `kestrel.yaml` meet its limits now that the append path has been rebuilt? **No.** It ran twice, unchanged and with `--watchers 1`, each time on a fresh set of 50 server VMs of 8 cores and 37 load VMs of 4. Both runs kept every promise, and read
+back all 58,036,001 appends. The hosts took 1.2 of each server's cores on average, and far more from some, so the two can't be compared with each other or with earlier ones.
+
+| | limit | 3d26cf2d | fd4cf592 |
+| --- | ---: | ---: | ---: |
+| worst one-second p99 around the split, ms | 100 | **297** | **272** |
+| the hot topics' worst second before, during and after the split | | 430, 165, 541 | 189, 116, 346 |
+| worst wait, ms | 1,000 | 905 | **13,631** |
+| split, s, and its pause, ms | 5 s | 1.7 and 47 | 4.3 and 15 |
+| largest child's share | 0.6 | 0.512 | 0.519 |
+| other topics' p99, after over before | 1.2 | 0.90 | 0.32 |
+| server cores | | 109 | 120 |
+| healthy nodes evicted while the cluster was founded, and later | | 5 and 1 | 3 and 0 |
+
+- **In the first run** the hot owner's host took 1.3 to 3.1 cores, and its thread queued for up to twice as long as it ran. The disks of 8 GiB were too small, too: the worst second came just after one of the hot log's filled.
+  The last eviction was 3 s into the read-back, and is unexplained.
+- **In the second** two hosts took 4.5 of their 8 cores throughout. Threads there queued five times as long as they ran, and the other topics' p99 was 0.2 to 7 s in every second. The report has no waits by node, so that cause is inferred.
+  Nothing moves partitions off a machine that is slow but still heard.
+- The evictions during the founding were of starting JVMs that owned nothing yet. They cost no wait.
 
 ## This version
 
