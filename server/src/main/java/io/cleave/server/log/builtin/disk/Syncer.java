@@ -1,5 +1,7 @@
 package io.cleave.server.log.builtin.disk;
 
+import io.cleave.server.util.Timers;
+import io.cleave.server.util.Alarm;
 import io.cleave.core.metrics.LatencyTotal;
 import io.cleave.server.net.Sockets;
 import io.cleave.server.process.FailStop;
@@ -54,6 +56,10 @@ public final class Syncer implements AutoCloseable {
     private final EventLoop thread = Sockets.thread("bookie-sync", true);
     private final Runnable turn = FailStop.guarded(this::takeTurn);
 
+    // Only for the thread.
+    private final SyncSchedule schedule = new SyncSchedule(System.nanoTime());
+    private final Alarm endOfPatience = new Alarm(Timers.on(thread), this::askForTurn);
+
     // Guarded by this.
     private final Queue<Queued> queue = new ArrayDeque<>();
     private long queuedBytes;
@@ -101,11 +107,20 @@ public final class Syncer implements AutoCloseable {
         queue.add(queued);
         queuedBytes += queued.charge();
         accepted++;
-        if (!turnDue) {
+        long patience = thread.inEventLoop() ? schedule.patienceNanos(entry.getLong(entry.readerIndex()), System.nanoTime()) : 0;
+        if (patience == 0) {
+            askForTurn();
+        } else if (queue.size() == 1) {
+            endOfPatience.set(System.nanoTime() + patience);
+        }
+        return true;
+    }
+
+    private synchronized void askForTurn() {
+        if (!turnDue && running) {
             turnDue = true;
             thread.execute(turn);
         }
-        return true;
     }
 
     synchronized long accepted() {
@@ -133,6 +148,7 @@ public final class Syncer implements AutoCloseable {
     }
 
     private void takeTurn() {
+        endOfPatience.set(Alarm.NEVER);
         storeBatch();
         synchronized (this) {
             turnDue = running && hasQueued();
