@@ -13,7 +13,6 @@ import io.cleave.core.table.Incarnation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
-import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -100,7 +99,7 @@ final class Frames {
                     ticket == null ? node : Incarnation.ofLog(ticket.ownerLog()).node());
             if (version < ring.version()) {
                 tags.add(tag(Tags.ROUTE_VERSION, version));
-                tags.sort(Comparator.comparingInt(RawTaggedField::tag));
+                Tags.putInOrder(request);
             }
         }
     }
@@ -129,9 +128,9 @@ final class Frames {
         short headerVersion = api.requestHeaderVersion(version);
         if (NAME_THE_RING.contains(api)) {
 
-            // Tags must be in rising order, and this is the lowest.
             request.unknownTaggedFields().add(0, tag(Tags.RING_VERSION, ringVersion));
         }
+        Tags.putInOrder(request);
         RequestHeaderData header = new RequestHeaderData()
                 .setRequestApiKey(api.id)
                 .setRequestApiVersion(version)
