@@ -17,6 +17,8 @@ final class SyncSchedule {
 
     /** A third copy's entries come in bursts that far apart. */
     private static final long LONGEST_GAP_COUNTED_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+    private static final long BURST_GAP_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
     private static final int GAPS_AVERAGED = 32;
     private static final int MAX_LEDGERS = 1024;
 
@@ -48,6 +50,8 @@ final class SyncSchedule {
         if (rhythm.usualGapNanos < BUSY_GAP_NANOS) {
             busyAtNanos = nowNanos;
         }
-        return rhythm.usualGapNanos > QUIET_GAP_NANOS ? Math.max(0, busyAtNanos + BUSY_GAP_NANOS - nowNanos) : 0;
+        // An entry that comes early was hurried, as for a hand-over or a commit.
+        boolean isQuiet = rhythm.usualGapNanos > QUIET_GAP_NANOS && (gap > QUIET_GAP_NANOS || gap < BURST_GAP_NANOS);
+        return isQuiet ? Math.max(0, busyAtNanos + BUSY_GAP_NANOS - nowNanos) : 0;
     }
 }

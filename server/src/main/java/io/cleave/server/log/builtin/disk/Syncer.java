@@ -1,11 +1,11 @@
 package io.cleave.server.log.builtin.disk;
 
-import io.cleave.server.util.Timers;
-import io.cleave.server.util.Alarm;
 import io.cleave.core.metrics.LatencyTotal;
 import io.cleave.server.net.Sockets;
 import io.cleave.server.process.FailStop;
+import io.cleave.server.util.Alarm;
 import io.cleave.server.util.HangDetector;
+import io.cleave.server.util.Timers;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -107,7 +107,9 @@ public final class Syncer implements AutoCloseable {
         queue.add(queued);
         queuedBytes += queued.charge();
         accepted++;
-        long patience = thread.inEventLoop() ? schedule.patienceNanos(entry.getLong(entry.readerIndex()), System.nanoTime()) : 0;
+        long patience = thread.inEventLoop()
+                ? schedule.patienceNanos(entry.getLong(entry.readerIndex()), System.nanoTime())
+                : 0;
         if (patience == 0) {
             askForTurn();
         } else if (queue.size() == 1) {
