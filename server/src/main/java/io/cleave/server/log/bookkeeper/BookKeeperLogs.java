@@ -184,7 +184,7 @@ public final class BookKeeperLogs implements Logs, CoordinatorLogs {
 
     /** Touches the memory that the log's tail will take, so that a first burst doesn't wait for it. */
     public ReservedMemory reserveMemory(boolean small) {
-        return new ReservedMemory(allocator, small ? 0 : budget.tailBytes());
+        return new ReservedMemory(allocator, small ? 0 : budget.tailPoolBytes());
     }
 
     /** Starts this node's share of expiring old ledgers, which goes on until {@link #close()}. */

@@ -251,7 +251,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
 
     /** For a node. A small one shares its machine with many others, and takes memory only as it needs it. */
     public ReservedMemory reserveMemory() {
-        return new ReservedMemory(writing.allocator(), config.flag(Setting.SMALL) ? 0 : budget.tailBytes());
+        return new ReservedMemory(writing.allocator(), config.flag(Setting.SMALL) ? 0 : budget.tailPoolBytes());
     }
 
     /** Gets this process, and the bookies of its log, ready for a failover. That log must have taken a write. */

@@ -25,10 +25,17 @@ public final class BookieHost implements LocalBookie, AutoCloseable {
     private final EntryStore store;
     private final LocalRecords records;
     private final BookiePort server;
+    private final ReservedMemory memory;
     private final Scheduler.Task fileWatcher;
 
     private BookieHost(
-            BookieFolder folder, EntryStore store, LocalRecords records, DistrustingBookie bookie, BookiePort server) {
+            BookieFolder folder,
+            EntryStore store,
+            LocalRecords records,
+            DistrustingBookie bookie,
+            BookiePort server,
+            ReservedMemory memory) {
+        this.memory = memory;
         this.store = store;
         this.records = records;
         this.folder = folder;
@@ -142,6 +149,7 @@ public final class BookieHost implements LocalBookie, AutoCloseable {
     public void close() {
         server.close();
         records.close();
+        memory.close();
         fileWatcher.stop();
         try (folder) {
             store.close();
@@ -169,7 +177,10 @@ public final class BookieHost implements LocalBookie, AutoCloseable {
                     config.keys(),
                     budget,
                     allocator);
-            return new BookieHost(folder, store, new LocalRecords(store, records, fresh, budget), bookie, server);
+            ReservedMemory memory =
+                    new ReservedMemory(allocator, config.flag(Setting.SMALL) ? 0 : budget.windowBytes() * 3 / 2);
+            return new BookieHost(
+                    folder, store, new LocalRecords(store, records, fresh, budget), bookie, server, memory);
         } catch (Exception e) {
             store.close();
             throw e;

@@ -46,6 +46,11 @@ public record LogResources(
         return checksumBytes;
     }
 
+    /** What a full tail takes of a pool, which rounds sizes up and leaves gaps. */
+    public int tailPoolBytes() {
+        return tailBytes + tailBytes / 8 * 3;
+    }
+
     /** Off-heap, with one arena: buffers are few and large, and each further arena keeps chunks of its own. */
     public ByteBufAllocator newAllocator() {
         return new PooledByteBufAllocator(true, 1, 1, PAGE_BYTES, chunkOrder, 0, 0, false);
