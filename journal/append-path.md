@@ -5,7 +5,7 @@
 At 5ad369d, hot-split had a median wait of 4.4 ms and a worst second of 10 to 11 ms, on 6.2 server cores. The targets were 1.5 ms, 6 ms and 3 cores. A bare C server does
 the same rates with three synced copies on 1.0 core at 1.7 ms, or on 1.4 cores at 0.8 ms. A stock consumer waited for two lingers, and a commit for two in a row.
 
-**The waits fell, the CPU did not, and the targets for hot-split were missed.** [The last section](#what-is-in-the-way) says why.
+**The waits fell, the CPU did not, and the targets for hot-split were missed.** [The last section](#what-is-in-the-way) says why, and [a later entry](cost-of-an-append.md) goes on from there.
 
 A profile of the old path, on a busy 32-core virtual machine:
 
@@ -86,7 +86,7 @@ An earlier series, without the zeros, had these. Its first three runs were on a 
 
 **Syncing the owner's own copy in batches** (in cd737314, removed in 13efdf82). Two prompt bookies make an entry durable, so the third got 25 ms of entries at once, or all it lacked
 as soon as another was a millisecond late. A lone writer then needed 2.3 syncs and 41 system calls instead of 3 and 49. We expected a quarter fewer syncs in hot-split too, and saw none. Probably the bookies
-that hold a hot copy are so much slower than the rest that the rule seldom applied, and a bookie that is behind shares its syncs anyway.
+that hold a hot copy are so much slower than the rest that the rule seldom applied, and a bookie that is behind shares its syncs anyway. [That guess was wrong](cost-of-an-append.md#the-first-series).
 
 **A linger that is earned like a budget.** A sleeping node doesn't see the appends that would earn its next write, so by reasoning it writes in bursts. The average of recent entries gives steady gaps.
 

@@ -35,3 +35,98 @@ A profile of hot-split with kernel stacks, on a busy machine, divides the three 
 | `node` | 35% | storing appends 21%, sending entries 18%, sleeping 15%, reading confirmations 10%, answering 9%, checkpoints 6% |
 
 So the work that follows *appends* is about 0.6 cores. The rest follows requests, entries and syncs, each of which wakes a thread whose caches are cold.
+
+The disk is a closed loop. Whatever we changed, it did about 5,200 flushes a second, because busy logs use up any room that the others leave. A sync is three requests to it: the entries, the inode and the flush.
+
+## The first series
+
+Each row is one run of hot-split, cut to 17 s, and adds to the row above it. The cores are those after the split, of which the compilers had 0.85 to 1.3. **The host withheld some CPU from the first three runs**,
+so part of their differences is the host's. The switches are in 6fe990d9.
+
+| | median, ms | p99 of all | cores | `bookie-sync` | reads of the disk a second | |
+| --- | ---: | ---: | ---: | ---: | ---: | --- |
+| as before | 3.4 | 9.2 | 7.5 | 1.49 | 1,855 | |
+| followers read from memory | 3.3 | 8.3 | 7.4 | 1.75 | 488 | kept |
+| a write has a price | 2.9 | 7.6 | 6.6 | 1.72 | 402 | kept |
+| quiet logs hold back their third copy | 2.9 | 8.0 | 6.7 | 1.50 | 398 | kept |
+| busy logs do so too | 3.0 | 9.4 | 6.2 | 1.38 | 401 | lost on its tail |
+
+**Followers read from memory** (`FreshEntries`). A follower asked a bookie for each entry singly, and the bookie opened a file and read it directly. Now one request brings a tenth of a second's entries. The threads
+that carry those reads fell from 0.55 cores to about 0.12. We could have served them from the writer's tail, but that would add a third to what the hot owner sends.
+
+**A write has a price** (`WriteSchedule`). For a given number of writes, the total wait is least if each log writes in proportion to the square root of its rate. The price follows the time that a write takes, so
+quiet logs back off when the disks are crowded. The other topics' p99 rose by about half a millisecond.
+
+**The third copy** (`ThirdCopy`). [Our first trial](append-path.md#what-lost) held back only a copy on the writer's own *node*. But placement avoids that very bookie, so with nine nodes it held nothing back, and our explanation of its failure was
+wrong. It now goes by machine and zone. A lone writer's entries took 2.5 syncs each in one run of `AppendCostIT`.
+
+All three together took a shortened mixed-traffic from 17.0 to 14.2 cores, and its median from 7.4 to 5.4 ms. The first of those two runs was on a disturbed host.
+
+## The second series
+
+Single runs differ by more than most changes gain. So these switches were changed every 3 s *within* one run, in one order and then in reverse, after the split. Each row has six seconds, and the cores leave out the compilers.
+The build had the three changes above, and [the work on the worst second](worst-second.md) as it then stood. [The switches and the trace](patches/append-switches.patch) apply to ebb4ad57.
+
+| hot-split | median, ms | an ordinary second's p99 | cores | writes to the disk a second | |
+| --- | ---: | ---: | ---: | ---: | --- |
+| **first run, unchanged** | 2.16 | 4.5 | 5.76 | 21,700 | |
+| a quiet log waits for a busy log's sync (`SyncSchedule`) | 2.03 | 4.7 | 5.74 | 20,000 | kept |
+| no third copy is held back | 2.22 | 4.8 | 5.78 | 25,100 | |
+| no `stat` calls | 2.11 | 4.7 | 5.66 | 23,800 | too little for a check of damage |
+| a quarter of the checkpoints | 2.17 | 4.7 | 5.76 | 23,600 | nothing |
+| no reading back, and no flushes of the index | 2.14 | 4.6 | 5.64 | 23,800 | too little |
+| serving appends at the first confirmation | 2.16 | 4.5 | 5.80 | 23,800 | nothing |
+| overlapping writes after 0.6 ms | 2.16 | 4.5 | 5.87 | 23,400 | nothing |
+| **second run, unchanged** | 2.24 | 4.9 | 5.68 | 21,000 | |
+| four prompt requests in the client, for two | 2.08 | 4.5 | 5.77 | 21,500 | |
+| 2 ms between a busy log's writes | 2.94 | 6.0 | 4.92 | 15,500 | lost |
+| the Kafka port polls every 0.4 ms | 2.77 | 6.0 | 5.42 | 21,000 | lost |
+| zeros for 8 writes ahead, for 32 | 2.25 | 4.7 | 5.70 | 21,900 | nothing |
+| no zeros | 2.93 | 5.5 | 5.50 | 23,800 | lost |
+| each node pinned to two cores | 2.24 | 5.1 | 5.26 | 22,600 | an operator's choice |
+
+Low latency and low CPU do conflict: the two rows that lost by waiting save 0.3 and 0.8 cores, and add 1.1 ms to every second's p99. The worst second is what matters, so we chose latency.
+The third copy is the smallest gain that we kept. It takes 0.1 to 0.3 cores from `bookie-sync` and a tenth of the disk's writes, which is within the noise of the total, and adds 0.4 ms to the other topics' p99.
+
+| | cores | |
+| --- | ---: | --- |
+| **mixed-traffic** at 1.7 times its rate, unchanged | 12.9 | Its seconds came first and last, and the first were the dearest. |
+| no third copy is held back | 12.8 | `bookie-sync` had 2.97 for 2.68. |
+| `SyncSchedule` | 11.7 | Most of that is probably the order. |
+| as with `log.linger=10ms` | 10.8 | Two writers that await their answers on slow disks would wait twice as long, so it stays a setting. |
+| a quarter of the checkpoints | 11.8 | |
+| **highest-rate-small**, unchanged | 11.2 | The median was 6.2 ms. |
+| 3 ms between writes | 10.7 | 6.1 ms, but every lower rate would wait. |
+| the client always lingers | 10.3 | 6.5 ms |
+| no zeros | 11.6 | 7.0 ms |
+
+## The compilers
+
+Less inlining halves what the optimising compiler takes in a short hot-split, from 0.8 cores to 0.3 or 0.4, in two runs with different limits. The three largest threads then took about 0.25 more, and in mixed-traffic the port alone 0.45 more.
+That loss would last, and the gain ends after some minutes. Letting the compiler leave out untaken branches again saved nothing. The options are unchanged.
+
+## Stalls of 17 to 27 ms
+
+We suspected the index, whose compactions delete files on a disk that is mounted with `discard`, and then new files. Deleting five small files delayed no sync, and in the trace a flush or a new file took at most 3.4 ms of hot-split's syncing thread.
+
+The trace showed instead single turns of the hot node's thread, of 16 to 27 ms, some seconds after the split. [The memory that is reserved for the tail](cold-destination.md) was exactly the tail's size, but the pool rounds sizes up.
+In a loop, a full tail made 3 to 7 further chunks of 4 MB, and each must be touched afresh. The reservation now covers that (`TailMemoryTest`), and bookies reserve theirs too. A node takes 48 MB more at its start.
+The trace didn't show what those turns did, so that they were these chunks is an inference.
+
+## What is in the way
+
+| | target | roofline | measured |
+| --- | ---: | ---: | ---: |
+| hot-split's median, ms | 1.5 | 0.8 | 2.0 to 2.2 |
+| its cores | 3 | 1.4 | 6.3 to 6.5 |
+| mixed-traffic's cores | 8 | not measured | 14 to 15 |
+| small appends for each core-second | 100,000 | not measured | 35,000; 45,000 at the full rate without the compilers |
+
+The measured figures are from the shortened runs above. The roofline is a C server with no topics, checksums, checkpoints, followers or readers.
+
+- **The median.** A sync takes 0.5 ms at 8,000 a second on the one disk, against 0.12 to 0.18 when it is idle. A write takes 0.8 ms, and an append waits for half of one and then for its own, which with the thread's own turn makes 1.5 ms in
+  the owner. The other 0.6 is the client and the port. The target needs a disk for each machine, as a real cluster has, or half the syncs.
+- **The cores.** Some 30,000 requests a second at 55 µs are 1.8 cores, 8,000 syncs at 210 µs are 1.7, and 3,300 entries at 200 µs are 0.7. That is over the target before a single append is stored. Half to three quarters of the first two is the kernel's,
+  and no method of ours has 3%. Only fewer of them would help, and each way to that lengthens the waits, as above. What we haven't tried is one thread for the port and the node together, and one process for each machine.
+- **Mixed-traffic** has 7,200 connections that each carry a lone append, and 24 compilers. The port and the compilers take 6 cores between them.
+- **The highest rate.** The port alone takes 4.2 of the 5 cores that the target allows.
