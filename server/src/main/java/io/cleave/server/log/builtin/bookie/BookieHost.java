@@ -7,6 +7,7 @@ import io.cleave.server.config.Setting;
 import io.cleave.server.log.builtin.disk.EntryStore;
 import io.cleave.server.log.builtin.disk.FileWatcher;
 import io.cleave.server.log.builtin.wire.LogResources;
+import io.cleave.server.log.builtin.wire.ReservedMemory;
 import io.cleave.server.log.time.Scheduler;
 import io.cleave.server.net.Hello;
 import io.cleave.server.util.ConfigException;
