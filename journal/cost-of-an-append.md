@@ -111,7 +111,8 @@ We suspected the index, whose compactions delete files on a disk that is mounted
 
 The trace showed instead single turns of the hot node's thread, of 16 to 27 ms, some seconds after the split. [The memory that is reserved for the tail](cold-destination.md) was exactly the tail's size, but the pool rounds sizes up.
 In a loop, a full tail made 3 to 7 further chunks of 4 MB, and each must be touched afresh. The reservation now covers that (`TailMemoryTest`), and bookies reserve theirs too. A node takes 48 MB more at its start.
-The trace didn't show what those turns did, so that they were these chunks is an inference.
+The trace didn't show what those turns did, so that they were these chunks is an inference. A profile of page faults afterwards, on a busy machine, found no new chunk on any node's thread. It did find
+one node whose heap grew by about 800 MB while its warm-up ran late, and whose appending threads touched that memory themselves. That is another possible cause, and is still open.
 
 ## What is in the way
 
