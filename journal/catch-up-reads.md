@@ -26,7 +26,7 @@ Only the last was built.
 
 [Reading records](../docs/internals/reading.md) describes the result. A pointer doesn't hold its batch's size, so a pass is planned by guessed sizes, and the receiver does the counting.
 
-## Figures
+## The first figures
 
 These are from **one run, on a machine whose load was 75 to 100 on 32 cores**, with three fresh nodes and Kafka's Java consumer. The CPU includes the compilers, and the first read overlapped the repair of copies
 that the writing had left behind. The old figures are from an earlier day, with more data and a quieter machine. So they show the direction, and no more. No step was timed by itself.
@@ -38,18 +38,76 @@ that the writing had left behind. The old figures are from an earlier day, with 
 | 0.9 GB in 5,000 topics, one consumer, first half | 74 | 29 | 2.4 | 17 |
 | the same, four consumers, partly warm | 663 | 7.8 | 0.4 | 211 |
 
-None of this shows that Kafka's rate, 2 core-seconds for a GB, or 400 MB/s of cold small topics is reached. The writers' latency beside readers wasn't measured, so `ReadPace`'s constants are guesses.
-`comparison/compare kafka-reads 3000 cleave-reads 3000` times these cases beside Kafka.
+Commit `6db78484` has that design. It was then timed once on an idle 32-core machine with AMD cores, by `comparison/compare kafka-reads 3000 cleave-reads 3000`. Kafka 4.4 was slower there than on the first machine.
+
+| stock consumer, MB/s (core-s/GB) | `6db78484` | Kafka |
+| --- | ---: | ---: |
+| 3 GB in 6 partitions, straight after writing them | 217 (13.9) | 505 (3.4) |
+| five groups | 1,065 (3.4) | 1,903 (1.5) |
+| one consumer again, cold | 771 (3.4) | 706 (1.9) |
+| one partition of 16 KB batches, cold | 253 (5.9) | 443 (2.3) |
+| a writer's p99 alone, and beside a cold reader, ms | 6.4, 7.4 | 34, 22 |
+
+## The second round
+
+A consumer has one fetch open at a node, and asks for 1 MB of a partition. So its rate is 1 MB divided by the round trip, and the node's whole chain of threads lay inside that.
+With thousands of topics the limit is the consumer's own thread. Its profile showed metrics for each partition in each response, and a walk over all partitions in each `poll`.
+
+Each step was timed by itself on the same stored data, **on a machine with a load of 60 to 170 on 32 cores**. The same code varied there by 30% in rate and 20% in CPU, so small differences say nothing.
+"Many" is 0.9 GB of 1 KB batches in 5,000 topics, with `max.poll.records=20000`.
+
+| step | commit | before | after |
+| --- | --- | ---: | ---: |
+| read the next response between fetches, and take the disk's lookahead off the fetch's path: 6 partitions, MB/s | `ef2c00e9` | 368 to 666 | 657 to 817 |
+| the same: one partition | | 225 to 289 | 362 to 390 |
+| the same: many | | 147 to 161 | 148 to 215 |
+| one sort in place of a heap, and no futures for cached index nodes: many, core-s/GB of planning | `c1446215` | 1.06 to 1.37 | 0.82 to 0.84 |
+| keep a partition's batches together: many, core-s/GB of encoding and sending | `0ba569de` | 1.13 to 1.19 | 0.73 to 0.87 |
+| larger responses through a gateway: 6 partitions, MB/s | `db858715` | 219 to 244 | 305 to 325 |
+| the same: many | | 23 | 44 to 49 |
+| topics take four turns, and those passed over are left out: many, MB/s | `2ca62659` | 172 to 182 | 240 to 279 |
+| the same through a gateway | | 44 to 49 | 76 to 79 |
+| read cold entries whole from a thirty-second on: many through a gateway, bytes read for each delivered | `fcddbaf2` | 3.8 and 0.3 | 1.8 and 2.0 |
+
+The last row's 0.3 is the page cache, which the run before it had filled. Sending in slices of 256 KiB (`4d9df2b0`) wasn't timed by itself.
+
+Three options weren't built.
+
+| option | why not |
+| --- | --- |
+| serve a reader that is behind without proving ownership | It would save six changes of thread. But a deposed owner would serve records whose deletion its heir has confirmed. |
+| responses of 50 MB, as Kafka sends | Kafka's stay in the page cache. Two of ours would take most of the memory for responses. |
+| let the gateway fetch between its reader's fetches | It would have to undo a guessed offset when an incremental fetch leaves the topic out. It is the next step for a gateway's speed. |
+
+## Through a split
+
+`workloads/catch-up-split.yaml` is hot-split with a group of two that reads a gigabyte in the hot partition. One reading takes about a second and might miss the cutover, so the group begins again and again.
+The gap is each member's own, which is stricter than the group's.
+
+On the idle machine, in one run of `32f92cc9` cut to 40 s, the group read 890 MB/s and the writers met every limit, with a worst second of 19 ms. But their usual p99 rose from 5 to 11 ms, and **the longest gap was 270 ms**.
+The readers' garbage was pausing the writers in the load's own process, whose p99 of lateness was 3 ms, so they now check records without making any. Commit `5f833677` also made three changes together:
+
+- An entry that was queued as far ahead kept its late turn when a reader came to wait for it, for up to 256 ms. It now moves up.
+- After a seek, a fetch waited for a next response that it couldn't use.
+- A fetch waited for all of 16 MB. It now leaves after 25 ms with what it has.
+
+On the busy machine the gap was 289 ms before them, at 10,000 appends a second, and 124 ms after, at 20,000 and with half the load on the machine. That one followed a seek, and the longest at the cutover was 96 ms.
+`workloads/extra/catch-up-faults.yaml` read 37 GB through a split, a freeze, a cut and two kills, one with an emptied disk, and every byte was right.
 
 ## Wrong guesses
 
 - That log order and guessed sizes could decide everything. The comparison with Kafka's answers showed one batch where exactly two fitted, and the second topic served where only one batch fitted.
   A batch that half fits by the guess is now tried, and a tight response goes to the first topics.
 - That 100 ms was patience enough for a node's own disk. In that run `log-links` was at work though every node had a copy, which was either this or the unrepaired copies. The own disk now gets 500 ms.
+- That a node usually has a copy of its own log. It avoids having one, so only clusters of three read most batches from their own disks.
+- That log order with half a second's patience was fair. A client without a session, such as librdkafka, has no cursor that could remember waiting, so its newest topic waited until the others had caught up.
+  And once topics took turns, so many were overdue that they crowded out those that kept up.
+- That a gap of 590 ms was the node's. The workload's reader had reached the end, and its last fetch waited out `fetch.max.wait.ms` before it could begin again.
 
 ## What is left
 
-- Cleave's client and the gateway still take records onto their heaps, in responses of the old size. Neither they nor TLS were timed.
-- Scattered reads through the page cache aren't paced, and the kernel reads ahead for them.
-- A large response is written by a thread that also reads appends.
-- No workload has a group catch up through a split.
+- The gateway stores and forwards, and copies records through its heap.
+- A consumer of thousands of topics is limited by its own thread, above all with the default `max.poll.records`.
+- A batch of 1 KB costs the node about 3 µs, mostly in misses of the processor's cache, so small interleaved batches don't reach 2 core-seconds for a GB.
+- Scattered reads through the page cache aren't paced, and the kernel reads ahead for them. `ReadPace`'s constants were never varied.
+- A node's first catch-up is slower, since it compiles the code and touches its cache's memory for the first time.
