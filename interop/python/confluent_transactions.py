@@ -8,7 +8,8 @@ from pathlib import Path
 
 from confluent_kafka import Consumer, KafkaError, KafkaException, Message, Producer, TopicPartition
 
-SECONDS = 150
+# An abort can miss a batch that is about to be repeated, and then waits this long for it.
+SECONDS = 20
 
 lines = Path(sys.argv[1]).read_text().splitlines() + sys.argv[2:]
 settings = dict(line.split("=", 1) for line in lines)
