@@ -417,6 +417,15 @@ final class FaultInjector {
         }
     }
 
+    /** The lab would give it the root that the store had before it was moved. */
+    ServerProcess addNode() {
+        ServerProcess added = cluster.addNode();
+        added.kill();
+        added.reconfigure(Map.of(Setting.STORE_ROOT, cluster.storeConfig().text(Setting.STORE_ROOT)));
+        added.start();
+        return added;
+    }
+
     ServerProcess leaseHolder() {
         String address = admin.status().leaseHolderAdmin();
         return cluster.coordinators().stream()

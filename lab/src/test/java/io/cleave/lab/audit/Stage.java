@@ -180,7 +180,7 @@ final class Stage {
     }
 
     private void strikeTheRebalancer() {
-        ServerProcess added = cluster.addNode();
+        ServerProcess added = injector.addNode();
         evidence.tell(added + " is added");
         injector.await(
                 added + " has joined", () -> !added.folder().logged("joined as").isEmpty());

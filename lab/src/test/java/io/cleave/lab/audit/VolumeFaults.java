@@ -151,7 +151,7 @@ final class VolumeFaults {
                 .mapToInt(node -> timesLogged(node, "whose disk is emptier"))
                 .sum();
         whileFull(givers, () -> {
-            evidence.tell(cluster.addNode() + " is added");
+            evidence.tell(injector.addNode() + " is added");
             for (int strikes = 0; strikes < 6; strikes++) {
                 int before = moved.getAsInt();
                 if (!Threads.await(START_TIMEOUT, Duration.ofMillis(5), () -> moved.getAsInt() > before)) {
