@@ -706,3 +706,63 @@ Commit 40bc5b13 has the new path for reads. Only the two scripts in `lab/` can b
 - librdkafka's lists of groups after 15 minutes, since the installed binding lacked the call that the script used.
 - On real processes: moving copies to a new disk, faults aimed at the rebalancer, a hung disk, wrong clocks, BookKeeper, a carrier's quotas and tenants, and compaction with more keys than fit into memory.
 - Nobody else has checked the tester's two fixes.
+
+## The check of transactions, feeds and what had never been played
+
+An independent tester, who wrote none of that code, read it and then recorded clients under faults. The machine's load was up to 170, so no promised time was checked.
+`lab/episodes.sh` replaces `lab/kept-audit.sh`, and plays the same named episodes under three sets of clients.
+
+### Transactions
+
+Twelve producers, half of Java's client and half of librdkafka, work directly and through a gateway. They write to kept, compacted, expiring and trimmed partitions, and half of their transactions also set a group's offset.
+Eight commit three in four, abort most others, and are sometimes fenced by a successor. Four end theirs at about the time when they run out. All give a request up after 3 s, so pauses and cuts leave late copies.
+Java's consumer, kcat and Cleave's client read from any offset, and the topics' feed is read at the end, after a full restart.
+
+| promise | the audit's name for a breach |
+| --- | --- |
+| All of a confirmed commit is there, and all or none of an unanswered one. | lost write, torn transaction |
+| A committed reader gets nothing else, and nothing early. | aborted read, read before its commit |
+| It gets each record once, at its offset and in its writer's order. | skipped, duplicated, misplaced, reordered |
+| A stable offset is that of the last committed transaction. | wrong offset |
+| The stable end never falls, and reaches the end once writers stop. | stable end fell, or an unfinished run |
+| No fenced producer commits, and no fault aborts a transaction that has time left. | fenced producer commits, transaction failed |
+
+`TransactionRulesTest` breaks the rules of the first four rows. A build whose nodes still ignored the isolation level drew 5,651 aborted reads.
+
+### Families
+
+Two tenants write through carriers, one under a write rate and one beyond its quota of topics and with foreign keys. Cleave's client writes to the same members directly, and four members are trimmed or deleted after each record.
+The feed is declared while they write. Each of its records counts as a read of its member, so the audit's usual rules apply, and three readers must agree on every offset.
+
+### What was found
+
+| what was wrong | how it was found | now |
+| --- | --- | --- |
+| An abort overtook the addition before it, which is fatal to librdkafka. | The first run, without any fault. | Fixed in dbf58c5b. |
+| A feed would have copied aborted records. | By reading, before the two features met. | Fixed before that. |
+| After an old backup was restored, kept topics stayed unreadable and nothing expired. | The episode `lossy-restore`. | [Fixed](bugs/old-backup-stops-expiry.md) by the tester. |
+
+One suspicion was wrong. A call of librdkafka 2.0 took its whole timeout of 150 s. Its log showed an abort that waited for a batch in its own queue, with no request under way. The audit now repeats a call after 20 s.
+
+Four runs failed or didn't finish through the audit's own mistakes. It didn't restart a node that had exited over its hung disk, met a header without a value, and gave a new node a retired store.
+It also hadn't excused four ordinary topics for an old backup's losses, which their owners had logged. Nobody else has checked that last change.
+
+### Runs
+
+Those marked * also had changes that were not merged yet.
+
+| code | run | result |
+| --- | --- | --- |
+| 5a4681d3 | `kept 1 11 keep,shed,shed-restore` | passed: 84,546 records, and 11 copies moved under 9 strikes |
+| 5a4681d3 | `kept 1 13 keys,reclaim,strike,late-restore`, on heaps of 512 MiB | passed: 1,057,549 records, and a backup of 53 s at a reclaim age of 20 s |
+| da9bfaf9 | `kept 1 15 grow,lengthen,hang,lengthen,hang,grow,shed,faults` | passed: 217,540 records |
+| 2c39a37b* | `family 1 24 rewrite,faults,strike,gateway,faults,restart,damage,full,faults` | passed: 112,844 records, and 2,513 of short-lived members |
+| 2c39a37b* | `lab/audit.sh 130 3202`, with jumping clocks | passed |
+| 76eaf52d, a883d263 | `transactions` with seeds 32 and 33, also with damaged and full disks | only the overtaking abort |
+| 154429b8 | `transactions 130 35 strike,faults,gateway,strike,faults` | passed: 34,625 writes |
+| a1bc21d5 | six transactions open across a restore; topics deleted in mid-transaction | as documented |
+| a1bc21d5* | `lab/audit.sh 110 3301`, with the new append path | passed: 287,649 records read back |
+| a1bc21d5* | librdkafka's pipelined batches through a gateway, under 10 splits, 10 faults and 34 deletions | 245,670 records, each once and in order |
+| a1bc21d5* | six power losses of all three machines, on disks with volatile caches | nothing lost |
+| b4ec7dc7 | the 17 scripted cases from 5ad369d | 16 clean. Sarama still can't start among too many topics, since that case declares no unlisted family. |
+| b4ec7dc7 | three of the eight operators' mistakes | safe |
