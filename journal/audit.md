@@ -738,7 +738,7 @@ The feed is declared while they write. Each of its records counts as a read of i
 
 | what was wrong | how it was found | now |
 | --- | --- | --- |
-| An abort overtook the addition before it, which is fatal to librdkafka. | The first run, without any fault. | Fixed in dbf58c5b. |
+| An abort overtook the addition before it, which is fatal to librdkafka. | The first run, without any fault. | [Fixed](bugs/abort-overtakes-addition.md). |
 | A feed would have copied aborted records. | By reading, before the two features met. | Fixed before that. |
 | After an old backup was restored, kept topics stayed unreadable and nothing expired. | The episode `lossy-restore`. | [Fixed](bugs/old-backup-stops-expiry.md) by the tester. |
 
@@ -766,3 +766,4 @@ Those marked * also had changes that were not merged yet.
 | a1bc21d5* | six power losses of all three machines, on disks with volatile caches | nothing lost |
 | b4ec7dc7 | the 17 scripted cases from 5ad369d | 16 clean. Sarama still can't start among too many topics, since that case declares no unlisted family. |
 | b4ec7dc7 | three of the eight operators' mistakes | safe |
+| a1bc21d5* | `lab/upgrade.sh 5ad369d 4`, up to level 4 | passed: 947,274 records read back |
