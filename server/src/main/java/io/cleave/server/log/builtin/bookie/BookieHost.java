@@ -7,6 +7,7 @@ import io.cleave.server.config.Setting;
 import io.cleave.server.log.builtin.disk.EntryStore;
 import io.cleave.server.log.builtin.disk.FileWatcher;
 import io.cleave.server.log.builtin.wire.LogResources;
+import io.cleave.server.log.builtin.wire.ReservedMemory;
 import io.cleave.server.log.time.Scheduler;
 import io.cleave.server.net.Hello;
 import io.cleave.server.util.ConfigException;
@@ -25,10 +26,17 @@ public final class BookieHost implements LocalBookie, AutoCloseable {
     private final EntryStore store;
     private final LocalRecords records;
     private final BookiePort server;
+    private final ReservedMemory memory;
     private final Scheduler.Task fileWatcher;
 
     private BookieHost(
-            BookieFolder folder, EntryStore store, LocalRecords records, DistrustingBookie bookie, BookiePort server) {
+            BookieFolder folder,
+            EntryStore store,
+            LocalRecords records,
+            DistrustingBookie bookie,
+            BookiePort server,
+            ReservedMemory memory) {
+        this.memory = memory;
         this.store = store;
         this.records = records;
         this.folder = folder;
@@ -142,6 +150,7 @@ public final class BookieHost implements LocalBookie, AutoCloseable {
     public void close() {
         server.close();
         records.close();
+        memory.close();
         fileWatcher.stop();
         try (folder) {
             store.close();
@@ -169,7 +178,10 @@ public final class BookieHost implements LocalBookie, AutoCloseable {
                     config.keys(),
                     budget,
                     allocator);
-            return new BookieHost(folder, store, new LocalRecords(store, records, fresh, budget), bookie, server);
+            ReservedMemory memory =
+                    new ReservedMemory(allocator, config.flag(Setting.SMALL) ? 0 : budget.windowBytes() * 3 / 2);
+            return new BookieHost(
+                    folder, store, new LocalRecords(store, records, fresh, budget), bookie, server, memory);
         } catch (Exception e) {
             store.close();
             throw e;
