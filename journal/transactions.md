@@ -39,7 +39,7 @@ It passed at its first run, and then for 3,000 seeds, which proved little. So el
 The simulation missed librdkafka's pipelining, since its producers were written by the same wrong assumption as the coordinator. Independent testing found that.
 
 **Kafka 4.4** was asked 11 requests from 3 senders in 9 states. The first run differed only in repeats of EndTxn. Three of those differences had no reason, and were removed.
-[The rest are listed](../docs/reference/kafka-differences.md#transactions). Kafka commits the next transaction when an old client's EndTxn arrives late. It also gives an old request that it can't verify either of two errors, by chance.
+`TransactionScript` lists the rest. Kafka commits the next transaction when an old client's EndTxn arrives late. It also gives an old request that it can't verify either of two errors, by chance.
 
 **The last epoch.** An id's epoch was raised to 32,700 by fencing it, and Java's producer then made 300 transactions. It went on under a new id, and a committed reader got exactly the 257 that were committed. Nobody made 70,000 real commits.
 
