@@ -1,5 +1,6 @@
 package io.cleave.lab.interop;
 
+import io.cleave.server.kafka.wire.Api;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,8 +23,10 @@ class KafkaOracleIT {
                 new CompactionScript()));
         scripts.addAll(List.of(ToolScript.values()));
 
-        scripts.addAll(List.of(TransactionScript.values()));
-        scripts.add(new LateTransactionScript());
+        if (Api.HAS_TRANSACTIONS) {
+            scripts.addAll(List.of(TransactionScript.values()));
+            scripts.add(new LateTransactionScript());
+        }
         Oracle.compare(folder, scripts);
     }
 }

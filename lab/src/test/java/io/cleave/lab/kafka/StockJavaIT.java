@@ -251,12 +251,12 @@ class StockJavaIT {
     }
 
     @Test
-    void theNewerGroupProtocolAndTooLongATransactionFailInsteadOfHanging() {
+    void theNewerGroupProtocolAndTransactionsFailInsteadOfHanging() {
         try (var consumer = stock.consumer(Map.of("group.id", "g", "group.protocol", "consumer"));
-                var producer = stock.producer(Map.of("transactional.id", "t", "transaction.timeout.ms", 3_600_001))) {
+                var producer = stock.producer(Map.of("transactional.id", "t"))) {
             consumer.subscribe(List.of("grouped"));
             assertThatThrownBy(() -> consumer.poll(Stock.TIMEOUT)).isInstanceOf(UnsupportedVersionException.class);
-            assertThatThrownBy(producer::initTransactions).hasStackTraceContaining("transaction timeout is larger");
+            assertThatThrownBy(producer::initTransactions).hasStackTraceContaining("no transactions");
         }
     }
 

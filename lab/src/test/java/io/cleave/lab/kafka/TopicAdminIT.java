@@ -284,15 +284,14 @@ class TopicAdminIT {
     }
 
     @Test
-    void tooLongATransactionAndTheNewerGroupProtocolFailThroughAGatewayToo() {
+    void transactionsAndTheNewerGroupProtocolFailThroughAGatewayToo() {
         String servers = servers(Via.GATEWAY);
         try (var consumer = stock.consumer(
                         Map.of("bootstrap.servers", servers, "group.id", "g", "group.protocol", "consumer"));
-                var producer = stock.producer(Map.of(
-                        "bootstrap.servers", servers, "transactional.id", "t", "transaction.timeout.ms", 3_600_001))) {
+                var producer = stock.producer(Map.of("bootstrap.servers", servers, "transactional.id", "t"))) {
             consumer.subscribe(List.of("grouped"));
             assertThatThrownBy(() -> consumer.poll(Stock.TIMEOUT)).isInstanceOf(UnsupportedVersionException.class);
-            assertThatThrownBy(producer::initTransactions).hasStackTraceContaining("transaction timeout is larger");
+            assertThatThrownBy(producer::initTransactions).hasStackTraceContaining("no transactions");
         }
     }
 

@@ -1,9 +1,11 @@
 package io.cleave.server.kafka.api;
 
+import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import java.security.SecureRandom;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.protocol.Errors;
 
 /** Gives ids to the producers that have no transactions, and so need no coordinator. */
 public final class CoordinatorApis {
@@ -12,11 +14,23 @@ public final class CoordinatorApis {
     private CoordinatorApis() {}
 
     public static boolean needsCoordinator(KafkaRequest request) {
-        return request.parse(new InitProducerIdRequestData()).transactionalId() != null;
+        return Api.HAS_TRANSACTIONS
+                && request.parse(new InitProducerIdRequestData()).transactionalId() != null;
     }
 
     /** Random ids need no store. Two that collide do harm only if they also write to the same topic. */
     public static void initProducerId(KafkaRequest request) {
-        request.answer(new InitProducerIdResponseData().setProducerId(RANDOM.nextLong() >>> 1));
+        if (request.parse(new InitProducerIdRequestData()).transactionalId() != null) {
+            request.answer(refusal(Errors.UNSUPPORTED_VERSION));
+        } else {
+            request.answer(new InitProducerIdResponseData().setProducerId(RANDOM.nextLong() >>> 1));
+        }
+    }
+
+    public static InitProducerIdResponseData refusal(Errors error) {
+        return new InitProducerIdResponseData()
+                .setErrorCode(error.code())
+                .setProducerId(-1)
+                .setProducerEpoch((short) -1);
     }
 }

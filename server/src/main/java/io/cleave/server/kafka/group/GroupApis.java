@@ -40,8 +40,13 @@ public final class GroupApis {
     }
 
     public void findCoordinator(KafkaRequest request) {
-
-        inOrder(request, () -> FindCoordinatorApi.handleAtNode(request, tables.get()));
+        if (FindCoordinatorApi.isForTransactions(request)) {
+            FindCoordinatorApi.handleTransactional(request, tables.get());
+            return;
+        }
+        inOrder(
+                request,
+                () -> FindCoordinatorApi.handle(request, group -> FindCoordinatorApi.ownerIn(tables.get(), group)));
     }
 
     public void join(KafkaRequest request) {

@@ -7,6 +7,7 @@ import io.cleave.core.ring.ProducerTransaction;
 import io.cleave.core.ring.TransactionalIds;
 import io.cleave.server.kafka.common.Unkeyed;
 import io.cleave.server.kafka.memory.Limits;
+import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,6 +66,6 @@ public record ProduceRequest(
     }
 
     static @Nullable ProducerTransaction transactionOf(String id, boolean adds) {
-        return TransactionalIds.isLegal(id) ? new ProducerTransaction(id, adds) : null;
+        return Api.HAS_TRANSACTIONS && TransactionalIds.isLegal(id) ? new ProducerTransaction(id, adds) : null;
     }
 }

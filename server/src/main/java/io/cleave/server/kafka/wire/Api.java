@@ -27,6 +27,7 @@ import io.cleave.core.bytes.MalformedException;
 import io.cleave.server.kafka.memory.WideRequests;
 import io.cleave.server.security.Throttles;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
 import org.apache.kafka.common.message.ApiVersionsResponseData.FinalizedFeatureKey;
@@ -89,6 +90,12 @@ public enum Api {
     DESCRIBE_TRANSACTIONS(
             ApiKeys.DESCRIBE_TRANSACTIONS, 0, 0, TRANSACTION_OWNER, CHANGES_NOTHING, OTHER, BY_SIZE, BY_NAME);
 
+    /**
+     * Lets Kafka's clients use transactions. It is off until they have passed the acceptance that journal/transactions.md lists. To
+     * try them before then, give every node and gateway -Dcleave.transactions=true.
+     */
+    public static final boolean HAS_TRANSACTIONS = Boolean.getBoolean("cleave.transactions");
+
     /** Who serves a request. */
     public enum Target {
         /** Whichever process it reaches, even a gateway. */
@@ -119,7 +126,9 @@ public enum Api {
         UNLIMITED_TOKEN
     }
 
-    private static final List<Api> ALL = List.of(values());
+    private static final List<Api> ALL = Stream.of(values())
+            .filter(api -> HAS_TRANSACTIONS || api.compareTo(ADD_PARTITIONS_TO_TXN) < 0)
+            .toList();
 
     /** Without it, Java's producer uses the old protocol. */
     private static final String TRANSACTION_FEATURE = "transaction.version";
@@ -172,18 +181,19 @@ public enum Api {
                             .setMinVersion(api.oldest)
                             .setMaxVersion(api.newest));
         }
-
-        response.supportedFeatures()
-                .add(new SupportedFeatureKey()
-                        .setName(TRANSACTION_FEATURE)
-                        .setMinVersion(KIP_890)
-                        .setMaxVersion(KIP_890));
-        response.setFinalizedFeaturesEpoch(0)
-                .finalizedFeatures()
-                .add(new FinalizedFeatureKey()
-                        .setName(TRANSACTION_FEATURE)
-                        .setMinVersionLevel(KIP_890)
-                        .setMaxVersionLevel(KIP_890));
+        if (HAS_TRANSACTIONS) {
+            response.supportedFeatures()
+                    .add(new SupportedFeatureKey()
+                            .setName(TRANSACTION_FEATURE)
+                            .setMinVersion(KIP_890)
+                            .setMaxVersion(KIP_890));
+            response.setFinalizedFeaturesEpoch(0)
+                    .finalizedFeatures()
+                    .add(new FinalizedFeatureKey()
+                            .setName(TRANSACTION_FEATURE)
+                            .setMinVersionLevel(KIP_890)
+                            .setMaxVersionLevel(KIP_890));
+        }
         return response;
     }
 

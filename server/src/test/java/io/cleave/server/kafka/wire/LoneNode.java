@@ -59,6 +59,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -239,7 +240,7 @@ final class LoneNode implements ConnectionHandler, Clock {
             case DESCRIBE_CLUSTER -> request.on(thread, () -> admin().describeCluster(request));
             case DESCRIBE_LOG_DIRS -> request.on(thread, () -> admin().describeLogDirs(request, thread));
             case INIT_PRODUCER_ID -> CoordinatorApis.initProducerId(request);
-            case FIND_COORDINATOR -> FindCoordinatorApi.handleAtNode(request, TABLE);
+            case FIND_COORDINATOR -> FindCoordinatorApi.handle(request, group -> Optional.empty());
             default -> groups.accept(request);
         }
     }

@@ -56,7 +56,7 @@ class OtherClientsRequestsTest {
     }
 
     @Test
-    void belowLevelFourASearchForATransactionsCoordinatorGetsAnErrorThatLibrdkafkaDoesNotRetry() {
+    void aSearchForATransactionsCoordinatorGetsAnErrorThatLibrdkafkaDoesNotRetry() {
         node.channel.writeInbound(
                 framed(string(header(ApiKeys.FIND_COORDINATOR), "billing").writeByte(1)));
         node.pass(Duration.ZERO);
