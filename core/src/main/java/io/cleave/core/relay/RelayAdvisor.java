@@ -34,7 +34,7 @@ public final class RelayAdvisor {
     private static final int QUIET_APPENDS = 5000;
 
     /** Among busier ones, an owner needs so many times their mean. Equals that relayed for each other would only add a hop. */
-    private static final double TIMES_THE_MEAN = 2;
+    private static final double TIMES_THE_MEAN = 1.5;
 
     /** Only the last requests of each period are looked at. The first may be from before the heat came. */
     private static final int MAX_SAMPLES = 128;
@@ -50,13 +50,15 @@ public final class RelayAdvisor {
     private record Destination(Relayed.Ticket ticket, long heardAtNanos) {}
 
     private final int relayAbove;
-    private final RateThreshold threshold = new RateThreshold();
+    private final RateThreshold ofRequests = new RateThreshold();
+    private final RateThreshold ofRecords = new RateThreshold();
     private final Map<Incarnation, Destination> destinations = new LinkedHashMap<>();
     private final long[] writers = new long[MAX_SAMPLES];
     private final long[] hashes = new long[MAX_SAMPLES];
     private int sampled;
-    private double limit;
+    private long meanAppends;
     private long requests;
+    private long records;
     private int hotRange;
     private long periodStartNanos;
     private long busyUntilNanos;
@@ -68,14 +70,13 @@ public final class RelayAdvisor {
     /** @param relayAbove clients' requests a second; 0 is never */
     public RelayAdvisor(int relayAbove, long nowNanos) {
         this.relayAbove = relayAbove;
-        limit = relayAbove;
         periodStartNanos = nowNanos;
         busyUntilNanos = nowNanos - 2 * COOLDOWN_NANOS;
     }
 
     /** @param perSecond of all the cluster's nodes */
     public void setMeanAppends(long perSecond) {
-        limit = perSecond < QUIET_APPENDS ? relayAbove : Math.max(relayAbove, TIMES_THE_MEAN * perSecond);
+        meanAppends = perSecond;
     }
 
     public Relayed.Advice advice() {
@@ -88,6 +89,9 @@ public final class RelayAdvisor {
      */
     public void count(List<Append> request) {
         requests += Math.min(request.size(), MAX_COUNTED_APPENDS);
+        for (Append append : request) {
+            records += append.records();
+        }
         sample(request);
     }
 
@@ -120,8 +124,10 @@ public final class RelayAdvisor {
         if (nowNanos - periodStartNanos < PERIOD_NANOS) {
             return;
         }
-        boolean tooMany = threshold.isExceededBy(limit, requests, nowNanos - periodStartNanos, busy);
-        if (relayAbove > 0 && tooMany && hasManyWriters()) {
+        boolean tooMany = ofRequests.isExceededBy(relayAbove, requests, nowNanos - periodStartNanos, busy);
+        boolean standsOut = meanAppends < QUIET_APPENDS
+                || ofRecords.isExceededBy(TIMES_THE_MEAN * meanAppends, records, nowNanos - periodStartNanos, busy);
+        if (relayAbove > 0 && tooMany && standsOut && hasManyWriters()) {
             markBusy(nowNanos, table);
         }
         busy &= nowNanos - busyUntilNanos < 0;
@@ -129,6 +135,7 @@ public final class RelayAdvisor {
         advise(nowNanos, table, self);
         periodStartNanos = nowNanos;
         requests = 0;
+        records = 0;
         sampled = 0;
     }
 

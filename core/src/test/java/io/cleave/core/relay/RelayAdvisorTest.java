@@ -39,6 +39,11 @@ class RelayAdvisorTest {
         assertThat(relaysAmongNodesWith(1000, 1000, 20_000, 1)).hasSize(12);
     }
 
+    @Test
+    void aSwampedOwnerStandsOutByItsAppendsThoughItsRequestsAreFew() {
+        assertThat(relaysAmongNodesWith(16_000, 1000, 2000, 15)).hasSize(12);
+    }
+
     /** Otherwise a split's clients would all have to connect to other, cold relays. */
     @Test
     void aDestinationNamesItsSourcesRelaysWhateverItsOwnTrafficWas() {
