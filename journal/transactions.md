@@ -57,3 +57,8 @@ The second run met its other limits, with a split of 0.68 s and a worst wait of 
 The host withheld 35 s of CPU during that run, against 3.5 s in the other. The lab's generator, which shares its JVM with the producers' 2,000 threads, was itself 8.5 ms late at the 99th percentile.
 
 A transactional batch wakes a node that is lingering, and the record of a finished transaction waits for the next change. Neither was timed by itself.
+
+## What the switch waits for
+
+`Api.HAS_TRANSACTIONS` stays off until `transactions.yaml` meets all its limits, and plain appends have been timed as no slower. The other checks here and [the applications' runs](participants.md) have passed.
+Reverting 31c12dd6 removes the switch and restores the manual's pages. Until then the build skips the tests of transactions that use real processes.
