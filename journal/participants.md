@@ -57,6 +57,7 @@ Under the old protocol an `End` drops the question with its writes. The epoch do
 | directly, with librdkafka 2.0 | It passed at the first attempt. |
 | through a gateway, with librdkafka 2.14, and with Connect's exactly-once sources | Every balance was right. The check of Connect never passed, because it compared lines with their JSON envelopes. |
 | the same again | The confluent-kafka bank never started, because of [a bug outside transactions](bugs/join-lost-with-bootstrap-connection.md). |
+| the same, with that fixed | It passed. |
 
 Eight safeguards of topics and groups were removed in turn, and the unit tests noticed seven. The eighth was the stable offset's bound on a pass of compaction. Without it no record is lost at once, but an
 open transaction's records count as compacted, so a value could outlive its tombstone. The test now checks that bound. `ParticipantRulesTest` notices the removal of each of five more, in grants, ends and inquiries.
