@@ -744,7 +744,7 @@ The feed is declared while they write. Each of its records counts as a read of i
 
 One suspicion was wrong. A call of librdkafka 2.0 took its whole timeout of 150 s. Its log showed an abort that waited for a batch in its own queue, with no request under way. The audit now repeats a call after 20 s.
 
-Four runs failed or didn't finish through the audit's own mistakes. It didn't restart a node that had exited over its hung disk, met a header without a value, and gave a new node a retired store.
+Five runs failed or didn't finish through the audit's own mistakes. It didn't restart a node that had exited over its hung disk, met a header without a value, gave a new node a retired store, and was started in a used folder.
 It also hadn't excused four ordinary topics for an old backup's losses, which their owners had logged. Nobody else has checked that last change.
 
 ### Runs
@@ -767,3 +767,17 @@ Those marked * also had changes that were not merged yet.
 | b4ec7dc7 | the 17 scripted cases from 5ad369d | 16 clean. Sarama still can't start among too many topics, since that case declares no unlisted family. |
 | b4ec7dc7 | three of the eight operators' mistakes | safe |
 | a1bc21d5* | `lab/upgrade.sh 5ad369d 4`, up to level 4 | passed: 947,274 records read back |
+| a1bc21d5* | `transactions 1 36 faults,strike,move,gateway,hang,faults,grow` | passed: 26,160 writes |
+| 6f1d9e55 | `family 1 27 rewrite,strike,hang,damage,gateway,faults` | passed: 61,950 records |
+| 3a2efd5a* | six more power losses, each with one machine's disk emptied, for the third copy that is sent late | nothing lost |
+| 3a2efd5a* | `lab/audit.sh 90 3305` | passed: 244,359 records read back |
+| 3a2efd5a* | `kept 1 16 keep,rewrite,calm,lossy-restore` | passed, but no compacted topic happened to lose records. In the first run with the fix, the status named 11, which went on once they were trimmed. |
+| 16672fde | `transactions 1 37 faults,gateway,restart,faults` | passed: 21,433 writes |
+
+### What was left unchecked
+
+- The 79 scripted cases from b7274e2, and five of the operators' mistakes. The shared machine had no room for them.
+- BookKeeper, zones, an upgrade from b4ec7dc7, and the times in the guarantees.
+- Transactions under wrong clocks or a power loss, with a tenant's token, or with offsets of a group that has members. No proxy held a request; late ones came only from pauses and cuts.
+- A feed's notices and its refusal of appends when it lags, and a feed across a restore.
+- A change of the retention that is aimed at a paused or cut owner. The audits only changed it at random.

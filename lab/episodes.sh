@@ -23,6 +23,8 @@ case ${1:-}:$# in
   family:[34]) audit=FamilyAudit usual=strike,faults,gateway,strike,restart,faults ;;
   *) sed -n 's/^# //p' "$0" >&2 && exit 2 ;;
 esac
+# Transactions are still behind their switch, Api.HAS_TRANSACTIONS.
+[ "$1" != transactions ] || export JAVA_TOOL_OPTIONS=-Dcleave.transactions=true
 cd "$(dirname "$0")/.."
 mvn -q -B -Dquick -DskipTests -pl lab -am package
 run=$(mktemp -d "${TMPDIR:-/tmp}/$1.XXXXXX")
