@@ -5,7 +5,7 @@
 The next target is 120 nodes in three zones, with 10 million topics, 2 million appends and 1 GB a second. `workloads/dense.yaml` is a quarter of it.
 One machine of 32 cores holds a fifth of that quarter, but only a fifth of its hot partition, and with no relays, no network and one disk.
 Only more machines can say whether an owner carries 250,000 topics and 100,000 appends a second from 2,500 producers, what its four-way split costs, and what breaks first.
-The smallest cluster that answers this is the workload's own: 30 machines of 8 cores for the nodes, with 3 for the control plane and 13 for the load.
+The smallest cluster that answers this is the workload's own: 30 machines of 8 cores for the nodes, with 3 for the control plane and about 90 cores for the load.
 
 ## On one machine
 
@@ -13,17 +13,32 @@ The smallest cluster that answers this is the workload's own: 30 machines of 8 c
 A typical second's p99 was 8 ms, and the split's 34 ms. The split took 0.55 s, and its largest child had 27%. **One second missed the limit of 100 ms, with 272 ms.** It came five seconds after the split, on hot and other topics alike.
 All copies share one disk there, which wrote 440 MB a second, and the host withheld CPU. We didn't find out which it was.
 
-## On 44 machines
+## On many machines
 
-The machines were virtual, and all traffic went through tunnels that use their own cores. The workload was unchanged, and the flight recorder was on. Each column is one run, on another set of machines,
-so the columns can't give any one change's gain. Hosts took up to half of a single machine's CPU. Every run kept every promise, read back all 52,550,000 appends, and evicted no node.
+The machines were virtual, and all traffic went through tunnels that use their own cores. The workload was unchanged, and the first two runs had the flight recorder on. The commits differ in other work too. Each column is one run, on another set of machines,
+so the columns can't give any one change's gain. Hosts took up to half of a single machine's CPU. Every run kept every promise, read back all its 52.5 million appends, and evicted no node.
 
-@TABLE@
+| | limit | `8474038c` | `a1bc21d5` | `b4be3ede` | `16672fde` |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| has these of the fixes below | | none | 1 to 3 | 1 to 5 | all |
+| load machines, and their cores | | 11 of 8 | 11 of 8 | 23 of 4 | 23 of 4 |
+| worst one-second p99, s | 0.1 | **15.0** | **3.1** | **43.3** | **22.3** |
+| worst wait, s | 1 | **38** | **27** | **64** | **37** |
+| median wait, ms | | 76 | 30 | 43 | 55 |
+| the hot topics' median as the clock started, ms | | 4,194 | 34 | 6,619 | 11,665 |
+| the same in the last second | | 82 | 28 | 54 | 53 |
+| split, s | 5 | 4.0 | 2.2 | **7.3** | 2.6 |
+| largest child's share | 0.35 | 0.29 | 0.27 | 0.26 | 0.27 |
+| other topics' p99, after over before | 1.2 | 1.05 | **12.5** | 0.90 | 0.13 |
+| attempts refused or unanswered, millions | | 6.5 | 0.2 | 10.9 | 10.2 |
+| server cores | | 59 | 48 | 50 | 50 |
+
+**No run met the limits on waits.** These machines couldn't: in each set, a bare packet between some neighbours took over 100 ms in an average second. But waits of half a minute are ours.
 
 ## What broke first
 
 1. **Every node relayed for every other.** An ordinary node here has 13,000 appends a second, which is above `relay.above`. So every append made an extra hop, no machine was spared a packet, and one slow owner filled
-   the relays' memory for all. Among busy nodes an owner now needs twice the mean, which comes with the answer to its heartbeat. In the second run only the hot owner and its children used relays.
+   the relays' memory for all. Among busy nodes an owner was made to need twice the mean, which comes with the answer to its heartbeat. In the second run only the hot owner and its children used relays.
    A higher fixed limit would have taken relays from Kestrel's children, which need them.
 2. **The hot owner's collector never rested.** With 330,000 topics, what is alive doesn't fit under the shipped soft limit of 512 MB. ZGC ran a cycle every 0.6 s, on 1.7 cores. `SoftHeapLimit` now raises the limit,
    and in the second run there was a cycle every 3 s, on 0.3 cores. Without any soft limit every quiet node would grow to 4 GB.
@@ -32,11 +47,23 @@ so the columns can't give any one change's gain. Hosts took up to half of a sing
    We fed a real owner of 330,000 topics in memory, 24 appends at a time, in five rounds that took turns. An append took 2.7 to 3.9 microseconds as it was, 2.2 to 3.1 with the old prefetch for the whole message,
    and 1.9 to 3.1 with a loop for each step of the search. That is 14 to 35% less in each round.
 5. **One destination named twelve other relays than its source.** We think it judged by requests from before the cutover, which a unit test reproduces. It now goes by a period's last requests.
+6. **The first fix set a trap.** It compared requests with the mean of appends. In the third run the source, swamped and so getting few requests, gave up its relays after the split. Its tunnel then stayed 95% busy, and its appends took 3 s
+   for the next half minute. It now compares appends, with 1.5 times the mean. In the fourth run the source and its children kept their relays. Two ordinary nodes on slow machines also used them now and then.
 
 **A wrong guess.** The first profile put 30% of the hot thread in binary searches. Its samples had slid to the nearest loop, and the collector was marking all the time. With exact samples they are 13%.
 
 **Not ours.** In the second run, one load machine lost 31 to 48% of its CPU to its host, and a tunnel's one thread is 85% busy even on a healthy one. Its appends to ordinary nodes took 500 ms on average, against about 20 from seven of the others.
-That machine was the whole tail after the split, so the third run had twice as many load machines of half the size.
+That machine was the whole tail after the split, so later runs had twice as many load machines of half the size.
+
+## What still breaks
+
+**A hot owner that has fallen behind stays behind until it is split.** The traffic begins at its full rate, on cold JVMs, and in three runs of four the hot topics never recovered from that.
+In the fourth, the owner's thread was only 42 to 69% busy, on a machine that its host left alone. In the third, it was sent twice as many attempts as there were appends, and stored fewer than were due. By the code, it goes like this:
+
+- A relay refuses once it has 4 MB unanswered, which is a third of a second of its share. A client also leaves a relay that is silent for 600 ms.
+- After two such failures, or with a backlog of 64 topics, the client goes to the owner itself. So 2,500 clients arrive there just when it can least take their packets.
+
+We haven't tried a cure. A full relay could hold its clients back instead of refusing them, and a backlog could stay with its relay. Ten machines with only the hot partition should be enough to try that.
 
 ## What limits the full size
 
@@ -44,9 +71,9 @@ This is arithmetic from the runs above. An ordinary node has the same appends, b
 
 | | at this size | at full size | its limit |
 | --- | --- | --- | --- |
-| a partition with a fifth of the traffic | 100,000 appends a second | 400,000, on a million topics | **One owner's thread**, at about 150,000 a second on these machines when the topics don't fit the cache |
+| a partition with a fifth of the traffic | 100,000 appends a second | 400,000, on a million topics | **One owner.** Its thread would be full at 150,000 a second on these machines, and its relays give way sooner |
 | relayed appends for each of 12 relays | 8,000 a second | 33,000 | A tunnel's thread, at about 50,000 requests. A split's children keep their parent's relays, so splitting doesn't help those |
-| producers, and so connections at each node | 2,500 | 10,000 | Those that a node accepts. Each producer then sends a node under two appends a second, so none share a request |
+| producers, and so connections at each node | 2,500 | 10,000 | A node accepts 8,192, so it needs gateways. Each producer then sends a node under two appends a second, so none share a request |
 | bytes that the busiest disk takes | 110 MB a second, against a mean of 40 | about 300 for the hot log's three | A log's bookies are drawn at random. In 100 s, disks got from 3 MB to 10.9 GB |
 | records kept for a week | 650 TB in all copies | 2,600 TB, or 22 TB a node | The disks' size, and repair's pace after losing one |
 

@@ -72,3 +72,10 @@ Nothing had to be changed for the restart. The same workload had a worst wait of
 **A new node's first partition is slow.** In `growth`, the first second of moves had a wait of 136 ms. A log of loaded classes shows hundreds being loaded on the serving threads in the second after a first adoption,
 for Produce, Fetch, Metadata and groups, which the rehearsal at the start doesn't cover. About half are lambdas, so loading the jars' classes beforehand wouldn't do.
 An archive of the classes that an earlier run used (`-XX:ArchiveClassesAtExit`) might. We haven't tried it.
+
+## Ten minutes without a move
+
+`steady` and `reshuffled` each ran once on real processes, side by side on a crowded machine, at `93f42616`. **Neither made a move**, and both kept every promise.
+The busiest node had 1.08 to 1.25 times the mean in the first. In the second it had over 1.3 in half of the seconds, and up to 1.8, so a plain threshold would have acted all the time.
+
+`even-after-new-node` and `even-after-restarts` have run only in the simulator's form.
