@@ -1,6 +1,5 @@
 package io.cleave.server.net;
 
-import io.cleave.server.util.TimeSlices;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelOption;
@@ -43,9 +42,7 @@ public final class Sockets {
 
     private static EventLoopGroup threads(ThreadFactory factory, int count) {
         return new MultiThreadIoEventLoopGroup(
-                count,
-                TimeSlices.shortFor(factory),
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+                count, factory, Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 
     /** @param unacknowledgedMs after which a connection whose bytes don't get through is given up */

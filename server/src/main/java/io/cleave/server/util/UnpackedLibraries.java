@@ -24,9 +24,9 @@ public final class UnpackedLibraries {
     private static final Pattern UNPACKED =
             Pattern.compile(" (/.*/(librocksdbjni\\d+|liblz4-java-\\d+|snappy-[^/]*-libsnappyjava)\\.so)$");
 
-    /** Where Netty, Snappy, Zstandard and JNA unpack. LZ4 has no such property, and does without its native code if it must. */
+    /** Where Netty, Snappy and Zstandard unpack. LZ4 has no such property, and does without its native code if it must. */
     private static final List<String> FOLDER_PROPERTIES =
-            List.of("io.netty.native.workdir", "org.xerial.snappy.tempdir", "ZstdTempFolder", "jna.tmpdir");
+            List.of("io.netty.native.workdir", "org.xerial.snappy.tempdir", "ZstdTempFolder");
 
     private static @Nullable Path elsewhere;
 

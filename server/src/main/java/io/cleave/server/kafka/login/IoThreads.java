@@ -1,7 +1,6 @@
 package io.cleave.server.kafka.login;
 
 import io.cleave.common.PollingIoHandler;
-import io.cleave.server.util.TimeSlices;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -26,7 +25,7 @@ final class IoThreads extends MultiThreadIoEventLoopGroup {
     IoThreads(int usual, IntSupplier connections) {
         super(
                 usual == 1 ? 1 : 2 * usual,
-                TimeSlices.shortFor(new DefaultThreadFactory("kafka-io", true)),
+                new DefaultThreadFactory("kafka-io", true),
                 PollingIoHandler.newFactory(PollingIoHandler.Tasks.WAKE_THREAD));
         this.usual = usual;
         this.connections = connections;
