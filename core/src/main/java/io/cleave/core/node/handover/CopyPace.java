@@ -19,6 +19,8 @@ final class CopyPace {
 
     private static final long LONGEST_GAP_NANOS = Duration.ofMillis(50).toNanos();
 
+    private static final long MOST_BEHIND_NANOS = Duration.ofMillis(40).toNanos();
+
     /** In appends a second. */
     private static final double BUSY_LOAD = 10_000;
 
@@ -69,6 +71,17 @@ final class CopyPace {
         return isFirstPass
                 ? chunkTopics
                 : (int) Math.max(chunkTopics, Math.min(LARGE_CHUNK_FACTOR * chunkTopics, needed));
+    }
+
+    /** A source that can't even keep this pace is overloaded, and its writers gain most from a short copy. */
+    void noteUnanswered(int pulls) {
+        if (pulls > 1 && pulls * gapNanos() > MOST_BEHIND_NANOS) {
+            topicsPerSecond = Double.POSITIVE_INFINITY;
+        }
+    }
+
+    boolean isGentle() {
+        return Double.isFinite(topicsPerSecond);
     }
 
     void passEnded() {

@@ -93,6 +93,7 @@ final class MetadataCopy {
         }
         long now = environment.clock().nanos();
         double pace = cursor.isFirstPass() ? topicsPerSecond : 0;
+        ownPace.noteUnanswered(pass == null ? 0 : pass.openSlices());
         while (nextSliceAt(owned, pace) <= now) {
             openSlice(owned, pace, now);
         }
@@ -220,7 +221,9 @@ final class MetadataCopy {
         caughtUp |= passTopics < chunkTopics || passTopics >= previousPassTopics - previousPassTopics / 8;
         previousPassTopics = passTopics;
         if (passBeganOwned) {
-            isShrinkingFast = passTopics >= TOPICS_WORTH_ANOTHER_PASS && passTopics <= previousOwnedPassTopics / 2;
+            isShrinkingFast = ownPace.isGentle()
+                    && passTopics >= TOPICS_WORTH_ANOTHER_PASS
+                    && passTopics <= previousOwnedPassTopics / 2;
             previousOwnedPassTopics = passTopics;
         }
         ownPace.passEnded();

@@ -44,6 +44,16 @@ class CopyPaceTest {
         assertThat(topicsPerSecond(pace, false)).isEqualTo(topicsPerSecond(FULL_SPEED, false));
     }
 
+    @Test
+    void aSourceThatFallsBehindIsCopiedAtFullSpeed() {
+        CopyPace pace = paceOf(4, 40_000, 50_000);
+        pace.noteUnanswered(3);
+        assertThat(pace.isGentle()).isTrue();
+
+        pace.noteUnanswered(6);
+        assertThat(topicsPerSecond(pace, false)).isEqualTo(topicsPerSecond(FULL_SPEED, false));
+    }
+
     private static double topicsPerSecond(CopyPace pace, boolean isFirstPass) {
         return CopyPass.TARGET_FILL * pace.limit(isFirstPass) * 1e9 / pace.gapNanos();
     }
