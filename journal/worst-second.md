@@ -43,7 +43,8 @@ All destinations now share one pace, which depends on the partition's load (`Cop
 | 190,000 for each destination, and four times that in later passes | 220, 315 | 0.34 | 1.3 |
 | 40,000 plus the load | 171, 203 | 0.90, 0.86 | **2.3**, against a limit of 1.5 |
 
-So the gentlest pace lowers the peak, but an owner with nothing to spare then suffers for longer. We shipped 40,000 plus twice the load.
+So the gentlest pace lowers the peak, but an owner with nothing to spare then suffers for longer. We shipped 40,000 plus twice the load. Overloaded-split still took 2.4 s with that, presumably because its source couldn't keep any pace,
+and small chunks get a smaller share of a full thread. So a copy whose source falls 40 ms behind now goes on at full speed.
 
 ### The heap's soft limit
 
@@ -51,24 +52,12 @@ So the gentlest pace lowers the peak, but an owner with nothing to spare then su
 24 s of CPU instead of 37, fresh memory included. An append took its own thread 2.2 µs instead of 2.9.
 
 A higher limit for every node would cost each a gigabyte. Raising it whenever a node is merely hot would have the appends touch fresh memory, where a free core collects at no cost to them.
+Even so, a profile on a crowded machine showed a node growing by 800 MB, with those page faults on the threads of appends. No workload was timed with and without this alone.
 
 ### Less garbage
 
 Folding a topic's index made two objects of every pointer, twice over, and each batch worked out its client's kind again. Without those the same loop makes 1,420 bytes of garbage for each append instead of 1,803.
 Its CPU time didn't change measurably. The old and the new folding gave the same bytes in 280,000 random folds.
-
-### Short time slices
-
-Lower priorities give the compilers and the collector less of a core, but once one of them runs it keeps the core for its slice. `TimeSlices` asks for slices of 0.1 ms for the threads that appends wait for.
-In a C program, two threads that each wanted 40% of a core shared it with a busy one at nice 10.
-
-| their slices | p99 of the delay in waking, ms |
-| --- | ---: |
-| the default, 2.8 ms | 4.7, 4.8 |
-| 1 ms | 1.2, 0.6 |
-| 0.1 ms | 0.6, 0.6 |
-
-With one thread that wanted 17% there was no difference. **In self-relief we couldn't see the gain**: an ordinary second's p99 was 20 to 30 ms without, and 12 to 44 with.
 
 ### The gateway's one attempt
 
@@ -86,21 +75,22 @@ A request of 1 MB can't be let in by parts, so a smaller one would gain little.
 | --- | --- | ---: | ---: | ---: |
 | 2 MB | idle | 158 | | 129 |
 | 2 MB | crowded | 64 | 23 | 164 |
+| 512 KB | idle | 18, with a p99 of 218 | | 297 |
 | 512 KB | crowded; the flood ended after two thirds of the writer's time | 12 | 6 | 313 |
 
-The last row also has the log's other changes of the same day, which probably explain its rate.
+The last two rows also have the log's other changes of the same day, which probably explain their rate, and so a part of the gain.
 
 ### Smaller things, none of them timed alone
 
 - The client left up to 40 ms between requests to a slow node, to make them fewer. It now sends once 32 topics are waiting.
-- The JVM stopped all threads up to once a second to tidy up. On a crowded machine those stops were 11%, 36% and 57% of a hot owner's stopped time in three runs, and the longest took 127 ms. They now come once a minute.
+- The JVM stopped all threads up to once a second to tidy up. On a crowded machine those stops were 10%, 36% and 57% of a hot owner's stopped time in three runs, and the longest took 127 ms. They now come once a minute.
 - On a full machine the rehearsal was put off for a minute, and then all nodes played it at once. In one run on a crowded machine that took two cores during the split. It now waits for up to ten minutes.
 
 ## What lost
 
 | option | result |
 | --- | --- |
-| G1 with a young heap of 256 MB | The hot owner paused for 7 to 33 ms. Hot-split's cores were 5.9 against 6.1, and mixed-traffic's 16.0 against 16.7, with ten seconds of 25 ms or more instead of four. It did help on one core, with 132 ms against 220 in self-relief, and `one-core.options` already has it. |
+| G1 with a young heap of 256 MB | The hot owner paused for 7 to 33 ms. Hot-split's cores were 5.9 against 6.1, and mixed-traffic's 16.0 against 16.7, with nine seconds of 25 ms or more instead of four. It did help on one core, with 132 ms against 220 in self-relief, and `one-core.options` already has it. |
 | One I/O thread that polls for all four while a node is cool (`8428d1ad`) | The port took 4.9 cores against 5.2 in mixed-traffic's burst, polling every 1 or 2 ms. Those runs were starved, so the gain may be larger, but it costs latency and passes event loops between threads. |
 | Remembering the page and the place of the last topic found | No change in the loop. |
 | Compiling after 1,000 calls instead of 5,000 | Self-relief's ordinary seconds had 12 to 21 ms instead of 12 to 44, but its worst had 289. No difference in the loop, in four runs each. |
@@ -108,8 +98,52 @@ The last row also has the log's other changes of the same day, which probably ex
 | Four requests at once from the client instead of two | Hot-split's p99 fell by 0.4 ms, for 0.1 cores. Requests are what an owner with one core can least afford, so it stays at two. |
 | Forwarding a refused append from the source | Not built, since the timeline shows so little to gain. |
 
+### Short time slices
+
+Lower priorities give the compilers and the collector less of a core, but once one of them runs it keeps the core for its slice. In `13eb1ce3` the threads that appends wait for asked Linux for slices of 0.1 ms.
+In a C program, two threads that each wanted 40% of a core shared it with a busy one at nice 10.
+
+| their slices | p99 of the delay in waking, ms |
+| --- | ---: |
+| the default, 2.8 ms | 4.7, 4.8 |
+| 1 ms | 1.2, 0.6 |
+| 0.1 ms | 0.6, 0.6 |
+
+With one thread that wanted 17% there was no difference. No workload showed that gain, so we took them out again.
+
+| worst second's p99, ms | with | without |
+| --- | --- | --- |
+| self-relief | 203, 557 | 171, 143 |
+| mixed-traffic | 43, 741 | 47, 53 |
+| the cores that the host withheld in those runs | 0.1, 3.4 | 0.9, 0.6 |
+
+## Where it ended, and what is in the way
+
+These runs are of `3a2efd5a`, which also has the log's changes of the same day. Mixed-traffic and self-relief ran without the short slices, and the rest with. Stock-clients is the earlier run above, without its faults.
+
+| | target, ms | at `63cb835c` | now |
+| --- | ---: | --- | --- |
+| hot-split, the split's second | 6 | 13, and 24 later | 9.9; the others 5.1 to 6.2 |
+| its pause | | 7.5 | 4.6 |
+| mixed-traffic, worst second | 20 | 56 | 47, 53 |
+| self-relief, worst second | 40 | 220 | 143 |
+| stock-clients, worst second | 15 | 21 | 20 |
+| overloaded-split, worst wait | 500 | 2,163, on a starved host | 1,745 |
+| a small writer beside a flood, median | 40 | 158 | **18** |
+
+- **Hot-split.** An ordinary second already has the target's 6 ms, against a bare server's median of 0.8. A refused append is now answered after 3 ms and stored after 8. Its floor is two log writes and two round trips, or about 5 ms,
+  so the split's second can't reach 6 until ordinary ones are well below that.
+- **Mixed-traffic.** The burst's ordinary seconds have 13 to 28 ms, and its first had 17 to 24, so that one is no longer special. The port takes 5.5 to 5.9 cores, or 75 µs for each lone append, where its system calls are about 12. Its profile is flat,
+  which fits code that has left the caches. Even the gentle copy takes the hot owner's thread to 70%, and a collection at the same time then makes appends wait 50 ms. A slower copy would miss the split's limit of 1 s.
+- **Self-relief and overloaded-split.** In full requests an append costs 2.3 µs without sockets or disks, so one core's roofline is some 400,000 a second. The real owner has nothing to spare at 70,000. Requests, entries and
+  its copies of logs take whatever is free, and the copy's garbage sets off a collection that then lasts for the whole split. A topic is nine objects, all of which each cycle marks. Fewer objects, or a collector with generations, is what we would try next.
+  Overloaded-split's wait is mostly the backlog from before the split was asked for.
+- **Stock-clients.** Ordinary seconds have 14 to 17 ms at a median of 7.4, of which the producer's linger is up to 5. The split adds 2 to 5 ms. At the worst moments the load's own generator was up to 9 ms late.
+  We didn't time the medians on 16 topics again.
+
 ## Wrong guesses
 
 - That the cold destination and the extra round trip were the cause. We had said so for two rounds of work without a timeline.
+- That a gain of eight times in a C program would show in a workload.
 - That a third of a thread's time in the run queue, on a machine with 20 idle cores, meant that it was queueing behind the compilers. A thread that mostly sleeps displaces them at once.
   We now take that time for the waking of idle virtual cores.
