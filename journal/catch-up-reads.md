@@ -71,6 +71,9 @@ Each step was timed by itself on the same stored data, **on a machine with a loa
 
 The last row's 0.3 is the page cache, which the run before it had filled. Sending in slices of 256 KiB (`4d9df2b0`) wasn't timed by itself.
 
+These steps have no figures beside Kafka from an idle machine here. Two other cases ran there, once each. At `6db78484`, Cleave's own client read the 6 partitions at 933 MB/s, and the one at 261.
+At `32f92cc9` over TLS, with 2 GB of 3,300-byte records in batches of 90 KB, one stock consumer read 401 to 438 MB/s, and five groups 2,270 at 2.9 core-seconds for a GB.
+
 Three options weren't built.
 
 | option | why not |
