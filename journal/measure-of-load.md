@@ -35,7 +35,22 @@ The guesses for bytes and reads were close. A group's request costs four times t
 A heartbeat is counted like a commit, and an empty read as a quarter of a read. Neither was measured.
 
 The weights date from before the append and read paths were rebuilt. A run on the new append path gave medians of 0.08, 0.6, 2.7, 0.7 and 34, with a batch at 2.8 microseconds. But the machine was so overloaded
-that some rounds came out negative, so the weights were left alone. Reads and groups are probably underrated now.
+that some rounds came out negative, so the weights were left alone.
+
+It has since run once on an idle 32-core machine, at `06406e90`. We had expected reads and groups to be underrated. Instead everything but a batch is overrated.
+
+| part | microseconds, in three rounds | median, against a batch | the same on a busy machine that day | in use |
+| --- | --- | ---: | ---: | ---: |
+| a batch of one record | 18.4, 18.6, 18.8 | 1 | 1 | 1 |
+| a further record | 0.9, 1.2, 1.4 | 0.06 | 0.08 | 0.15 |
+| 1,000 bytes in | 5.9, 6.1, 9.5 | 0.33 | 0.53 | 1.3 |
+| a read | 12, 15, 16 | 0.78 | 1.4 | 1.3 |
+| 1,000 bytes out | -1.3, 0.4, 6.4 | 0.02 | 0.1 | 0.5 |
+| a commit | 237, 260, 261 | 14 | 27 | 20 |
+
+A batch cost twice as much as on the busy machine, probably because fewer share a wake-up. So no weight is good to better than a factor of two, and those of reads and groups lie within that.
+**Further records count about twice what they cost, bytes in 2.5 to 4 times, and bytes out at least five times.** The weights haven't been changed yet, since `hot-by-bytes` and `hot-by-readers` would have to be run again.
+CPU alone may also be the wrong guide for bytes: at 0.02, readers that fill a 10 Gbit/s link would weigh as much as 25,000 empty appends a second.
 
 ## The cut
 
