@@ -11,3 +11,55 @@ Exactly-once Streams, Flink's exactly-once sink and every transactional producer
 | Storing a batch while its participant is being enlisted | Not built. It saves a write in a row, but leaves open transactions that no coordinator knows of. |
 | Enlisting only in memory | Not built. A failover would abort open transactions, and Flink would lose those that it had checkpointed. |
 | `LateRule` and a record of changes for the old protocol's requests | Not built. That rule knows a client by its host and id, and keeps up to 128 entries. A producer is known by its epoch, so two stored connections decide the same question. |
+| Trusting the connection that opened an old-protocol transaction | Built in 8474038c, and replaced. It assumed that a producer awaits each answer, and [librdkafka doesn't](bugs/abort-overtakes-addition.md). |
+| Logging at once that a decision has reached every participant | Not built. That write would be under way just when the next transaction enlists. It goes with the next change instead, and an heir that lacks it only repeats the decision. |
+| Writing the whole transactor into each log record | Not built. A transaction of 10,000 participants would write its list 10,000 times. Records hold changes, as a group's do. |
+
+[Another entry](participants.md) is about the participants.
+
+## Checks
+
+**The simulation** runs four producers in both protocols through splits and every fault, with the last epoch set to 3. Another test kills, freezes or moves each of three parties after each of 40 steps.
+It passed at its first run, and then for 3,000 seeds, which proved little. So eleven safeguards were taken out in turn, with up to 300 seeds each.
+
+| removed | seeds that failed |
+| --- | --- |
+| an old addition waits for the last markers | 10 of 31 |
+| a marker is written only for the open serial | 10 of 25 |
+| a timeout raises the epoch | 10 of 48 |
+| the rule for a late EndTxn | 10 of 78 |
+| a decision waits for the last one's participants | 10 of 100 |
+| a grant is void after its `End` | 10 of 115 |
+| the rule for a late InitProducerId | 10 of 140 |
+| `End` waits until the decision is durable | 7 of 300 |
+| a new owner dates what it inherits by its takeover | 4 of 300 |
+| a grant waits until the participant is durably listed | 1 of 300 |
+| a new producer erases the last ending | none; `TransactionCoordinatorTest` asserts it |
+
+The simulation missed librdkafka's pipelining, since its producers were written by the same wrong assumption as the coordinator. Independent testing found that.
+
+**Kafka 4.4** was asked 11 requests from 3 senders in 9 states. The first run differed only in repeats of EndTxn. Three of those differences had no reason, and were removed.
+`TransactionScript` lists the rest. Kafka commits the next transaction when an old client's EndTxn arrives late. It also gives an old request that it can't verify either of two errors, by chance.
+
+**The last epoch.** An id's epoch was raised to 32,700 by fencing it, and Java's producer then made 300 transactions. It went on under a new id, and a committed reader got exactly the 257 that were committed. Nobody made 70,000 real commits.
+
+## Measurements
+
+These are of 96dd54b0, on a virtual machine of 32 cores that ran nothing else. [The comparison](../comparison/README.md#transactions) has the runs beside Kafka: a median of 4.3 to 5.0 ms against 68 to 72 ms.
+The guess for Kafka had been about 25 ms. Most of its time is its brokers' backoff, since it takes 13.4 ms with a backoff of 1 ms.
+
+| workload, one run each | transactions | failed | their median | the slowest | plain appends' worst second |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `transactions-failover.yaml`: a coordinator is killed behind a gateway | 35,100 | 0 | 9.5 ms | 430 ms, of 1,000 allowed | 317 ms |
+| `transactions.yaml`: the hot split with 1,000 producers | 75,889 | 0 | 9.7 ms | 182 ms | **43 ms, of 25 allowed** |
+
+The second run met its other limits, with a split of 0.68 s and a worst wait of 62 ms. Its worst second before the split was already 24.7 ms. The cause of the miss isn't known.
+The host withheld 35 s of CPU during that run, against 3.5 s in the other. The lab's generator, which shares its JVM with the producers' 2,000 threads, was itself 8.5 ms late at the 99th percentile.
+The launcher gives a load with thousands of connections a concurrent collector, but hadn't counted these producers', so that run had G1's pauses. It counts them now.
+
+A transactional batch wakes a node that is lingering, and the record of a finished transaction waits for the next change. Neither was timed by itself.
+
+## What the switch waits for
+
+`Api.HAS_TRANSACTIONS` stays off until `transactions.yaml` meets all its limits, and plain appends have been timed as no slower. The other checks here and [the applications' runs](participants.md) have passed.
+Reverting 31c12dd6 removes the switch and restores the manual's pages. Until then the build skips the tests of transactions that use real processes.
