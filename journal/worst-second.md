@@ -44,7 +44,7 @@ All destinations now share one pace, which depends on the partition's load (`Cop
 | 40,000 plus the load | 171, 203 | 0.90, 0.86 | **2.3**, against a limit of 1.5 |
 
 So the gentlest pace lowers the peak, but an owner with nothing to spare then suffers for longer. We shipped 40,000 plus twice the load. Overloaded-split still took 2.4 s with that, presumably because its source couldn't keep any pace,
-and small chunks get a smaller share of a full thread. So a copy whose source falls 40 ms behind now goes on at full speed. That came after all the runs here.
+and small chunks get a smaller share of a full thread. So a copy whose source falls 40 ms behind now goes on at full speed. One run of `4e60c91e` then took **1.8 s, which still misses the limit**, with a worst wait of 1,835 ms. We don't know how much of the rest is the pace.
 
 ### The heap's soft limit
 
