@@ -114,11 +114,23 @@ In a loop, a full tail made 3 to 7 further chunks of 4 MB, and each must be touc
 The trace didn't show what those turns did, so that they were these chunks is an inference. A profile of page faults afterwards, on a busy machine, found no new chunk on any node's thread. It did find
 one node whose heap grew by about 800 MB while its warm-up ran late, and whose appending threads touched that memory themselves. That is another possible cause, and is still open.
 
+## The whole of hot-split
+
+It was then run in full three times, alternately with 5ad369d, on an idle machine. **Every target was missed**, and the ranges of the cores overlap.
+
+| | target | 5ad369d | 4e60c91e |
+| --- | ---: | --- | --- |
+| worst second's p99, ms | 6 | 12.8, 10.6, 10.4 | 10.3, 10.4, 8.2 |
+| median of all topics, ms | 1.5 | 4.9, 4.6, 4.3 | 2.7, 2.5, 2.4 |
+| servers' cores | 3 | 6.6, 6.5, 5.8 | 6.2, 5.5, 5.7 |
+
+An ordinary second's p99 was about 5.3 ms, and the split's own second had 8.2 to 10.3. Each run also had one of 7.9 to 10.4 ms two or three seconds later, whose cause we don't know. The destination's follower starts at about that time.
+
 ## What is in the way
 
 | | target | roofline | measured |
 | --- | ---: | ---: | ---: |
-| hot-split's median, ms | 1.5 | 0.8 | 2.0 to 2.2 |
+| the hot topics' median in hot-split, ms | 1.5 | 0.8 | 2.0 to 2.2 |
 | its cores | 3 | 1.4 | 6.3 to 6.5 |
 | mixed-traffic's cores | 8 | not measured | 14 to 15 |
 | small appends for each core-second | 100,000 | not measured | 35,000; 45,000 at the full rate without the compilers |
