@@ -773,6 +773,7 @@ Those marked * also had changes that were not merged yet.
 | 3a2efd5a* | `lab/audit.sh 90 3305` | passed: 244,359 records read back |
 | 3a2efd5a* | `kept 1 16 keep,rewrite,calm,lossy-restore` | passed, but no compacted topic happened to lose records. In the first run with the fix, the status named 11, which went on once they were trimmed. |
 | 16672fde | `transactions 1 37 faults,gateway,restart,faults` | passed: 21,433 writes |
+| 4e60c91e | `lab/audit.sh 35 3307`, and `transactions 1 40 faults,restart,faults` | both passed |
 
 ### What was left unchecked
 
