@@ -335,3 +335,16 @@ p99 above what counts as calm. Each run read back all 8,600,000 appends and fini
 
 Starting 400 JVMs on 32 cores takes a minute of that wait. Earlier commits counted up to 24,281 topics as copied twice, and one aborted the
 split and never recovered. [The journal](crowded-machine.md) has what we know of both.
+
+## The rebuilt append path beside 5ad369d
+
+Full-length `hot-split.yaml` ran alternately on one machine with 32 cores. Its host withheld CPU in most runs, so only the last pair compares the two.
+
+| commit | core-seconds withheld | worst second's p99, ms | median, ms | split, s | server cores |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| 5ad369d | 2,214 | 725 | 122 | 1.90 | 5.0 |
+| b4ec7dc7 | 757 | 33.8 | 7.8 | 0.71 | 6.2 |
+| 5ad369d | 613 | 42 | 10.1 | 0.61 | 6.6 |
+| b4ec7dc7 | 75 | 13.1 | 2.9 | 0.49 | 6.4 |
+| 5ad369d | 1 | 10.7 | 4.3 | 0.45 | 6.0 |
+| b4ec7dc7 | 1 | 12.3 | 2.7 | 0.52 | 6.4 |
