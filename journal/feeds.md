@@ -41,3 +41,14 @@ Each was taken out in turn, and the simulation's 100 seeds and its scripted case
 
 The manual's commands ran once on `cleave up`'s four nodes, at a load average of 90 to 120. A million members had one record each. The declaration took 2.1 s with the command's own start. A new kcat group, started after it, had all of them
 after 5.4 s, its join included, and none twice. A third of the nodes' CPU went to the collector. Filtering for committed records took 2.6% although there were no transactions, so plain batches now skip it.
+
+`stock-hot-split.yaml` ran on an idle machine at commit 9802c976, cut to 30 s, once for each variant of the courier. Commit ee984d84 has the switches. Every run kept every promise and **missed** the limits of 30 and 100 ms.
+
+| messages in flight to an owner | worst second for writers and for the feed's readers, ms | median, ms | server cores | the generator's own lateness at p99, ms |
+| --- | --- | ---: | ---: | ---: |
+| 4, as built | 578 and 594 | 26 | 13.8 | 143 |
+| 1 | 469 and 494 | 30 | 14.0 | 173 |
+| 2, and errands don't hurry the log | 248 and 266 | 24 | 14.0 | 136 |
+
+The guess that fewer and fuller messages would save CPU was wrong. The feed adds 16 to 25 ms to the writers' worst second. The generator is late by far more than the limit, perhaps through its collector, so that must be mended
+before the tail says anything about the servers. The median alone nearly uses up the limit.
