@@ -71,7 +71,7 @@ Each step was timed by itself on the same stored data, **on a machine with a loa
 
 The last row's 0.3 is the page cache, which the run before it had filled. Sending in slices of 256 KiB (`4d9df2b0`) wasn't timed by itself.
 
-These steps have no figures beside Kafka from an idle machine here. Two other cases ran there, once each. At `6db78484`, Cleave's own client read the 6 partitions at 933 MB/s, and the one at 261.
+Two other cases ran on the idle machine, once each. At `6db78484`, Cleave's own client read the 6 partitions at 933 MB/s, and the one at 261.
 At `32f92cc9` over TLS, with 2 GB of 3,300-byte records in batches of 90 KB, one stock consumer read 401 to 438 MB/s, and five groups 2,270 at 2.9 core-seconds for a GB.
 
 Three options weren't built.
@@ -97,6 +97,25 @@ The readers' garbage was pausing the writers in the load's own process, whose p9
 On the busy machine the gap was 289 ms before them, at 10,000 appends a second, and 124 ms after, at 20,000 and with half the load on the machine. That one followed a seek, and the longest at the cutover was 96 ms.
 `workloads/extra/catch-up-faults.yaml` read 37 GB through a split, a freeze, a cut and two kills, one with an emptied disk, and every byte was right.
 
+## Where it stands
+
+Commit `0b0e2b34` ran once on an idle machine of the same kind, by `comparison/compare cleave-reads 2000`, and Kafka straight after it. **Most targets are missed.**
+
+| MB/s (core-s/GB) | stock consumer | Kafka | Cleave's client |
+| --- | ---: | ---: | ---: |
+| 6 partitions, straight after writing them | 205 (14.4) | 582 (4.8) | |
+| five groups | 1,214 (3.5) | 2,237 (1.3) | |
+| one consumer again, cold | 428 (4.2), and later 870 beside a writer | 534 (1.6) | 1,221 (3.8) |
+| one partition, cold | 443 (4.9) | 698 (1.7) | 487 (2.9) |
+| 5,000 topics, cold | 83 (25.6) | | 538 (6.3) |
+| the same with large polls; with four consumers | 128 (7.5); 756 (5.0) | | |
+
+The 5,000 topics took 2.6 bytes from the disk for each delivered, 1.9 with large polls, 1.2 with four consumers and 1.1 with Cleave's client.
+A writer's p99 went from 6.7 to 8.6 ms beside one reader of large batches, and **from 5.4 to 12.0** beside the four.
+In catch-up-split, cut to 36 s, the group read 1,050 MB/s with a longest gap of 95 ms, and 389 ms for a single topic. The worst second was 18 ms, but **the bystanders' ratio was 1.30 against a limit of 1.2**.
+
+Kafka's own figures moved by up to 60% between the two sittings. So the second round's gain shows only for one partition and for Cleave's client, and a loss for one consumer of large batches isn't ruled out.
+
 ## Wrong guesses
 
 - That log order and guessed sizes could decide everything. The comparison with Kafka's answers showed one batch where exactly two fitted, and the second topic served where only one batch fitted.
@@ -111,6 +130,7 @@ On the busy machine the gap was 289 ms before them, at 10,000 appends a second, 
 
 - The gateway stores and forwards, and copies records through its heap.
 - A consumer of thousands of topics is limited by its own thread, above all with the default `max.poll.records`.
-- A batch of 1 KB costs the node about 3 µs, mostly in misses of the processor's cache, so small interleaved batches don't reach 2 core-seconds for a GB.
+- No case reaches 2 core-seconds for a GB. These short runs include the compilers, which took a fifth to a half on the busy machine.
+- Five groups read from the disk where Kafka's read from memory, since a node caches only 256 MiB.
 - Scattered reads through the page cache aren't paced, and the kernel reads ahead for them. `ReadPace`'s constants were never varied.
 - A node's first catch-up is slower, since it compiles the code and touches its cache's memory for the first time.
