@@ -53,9 +53,19 @@ The guess for Kafka had been about 25 ms. Most of its time is its brokers' backo
 | `transactions-failover.yaml`: a coordinator is killed behind a gateway | 35,100 | 0 | 9.5 ms | 430 ms, of 1,000 allowed | 317 ms |
 | `transactions.yaml`: the hot split with 1,000 producers | 75,889 | 0 | 9.7 ms | 182 ms | **43 ms, of 25 allowed** |
 
-The second run met its other limits, with a split of 0.68 s and a worst wait of 62 ms. Its worst second before the split was already 24.7 ms. The cause of the miss isn't known.
+The second run met its other limits, with a split of 0.68 s and a worst wait of 62 ms. Its worst second before the split was already 24.7 ms.
 The host withheld 35 s of CPU during that run, against 3.5 s in the other. The lab's generator, which shares its JVM with the producers' 2,000 threads, was itself 8.5 ms late at the 99th percentile.
 The launcher gives a load with thousands of connections a concurrent collector, but hadn't counted these producers', so that run had G1's pauses. It counts them now.
+
+Two more runs, of 9802c976, missed the same limit and no other. No transaction failed in either.
+
+| the lab's collector | CPU that the host withheld | worst second | the generator's lateness, p99 |
+| --- | ---: | ---: | ---: |
+| G1, which paused for 8 to 23 ms once or twice a second | 8 s | **32.3 ms** | 6.9 ms |
+| ZGC | 313 s | **28.2 ms** | 3.0 ms |
+
+So the generator is only a part of the miss. In both runs, appends waited 42 to 50 ms at the new owner about half a second after the cutover, when the generator was on time.
+Its cause wasn't found. ZGC on a quiet host hasn't been run.
 
 A transactional batch wakes a node that is lingering, and the record of a finished transaction waits for the next change. Neither was timed by itself.
 
