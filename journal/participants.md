@@ -63,3 +63,14 @@ Eight safeguards of topics and groups were removed in turn, and the unit tests n
 open transaction's records count as compacted, so a value could outlive its tombstone. The test now checks that bound. `ParticipantRulesTest` notices the removal of each of five more, in grants, ends and inquiries.
 
 The full build found a mistake that these runs couldn't, since their readers all read committed records. A gateway added its new tag for other readers out of order, and they hung after a move.
+
+## What plain appends pay
+
+`workloads/extra/measure workloads/hot-split.yaml --set warmup=6s duration=14s at=5s` ran alternately on 32 idle cores, before and after the participants were added.
+
+| commit | servers' cores | median wait, ms | worst second's p99, ms |
+| --- | --- | --- | --- |
+| 81216996 | 8.68, 8.68, 8.72 | 3.10, 3.18, 3.10 | 10.9, 15.3, 11.2 |
+| 94119b8a | 8.69, 8.50, 12.3 | 3.23, 3.18, 27.9 | 55.3, 11.8, 109 |
+
+The host withheld 512 s of CPU in the last run, so that says nothing. The other two show no cost in CPU. The worst second of 55 ms is unexplained.
