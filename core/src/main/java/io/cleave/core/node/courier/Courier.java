@@ -25,7 +25,7 @@ public final class Courier<E, R> {
     private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(50).toNanos();
 
     /** Further errands wait for an answer, so a busier owner gets fuller messages. */
-    private static final int MAX_UNANSWERED = 4;
+    private static final int MAX_UNANSWERED = Integer.getInteger("x.un", 4);
 
     private static final int FULL_MESSAGE_BYTES = 256 << 10;
     private static final int ERRAND_BYTES = 256;

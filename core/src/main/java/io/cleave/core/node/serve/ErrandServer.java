@@ -11,6 +11,7 @@ import java.util.function.ToLongFunction;
 /** Serves one kind of errand that other owners send for the items here. Its replies wait for the log, as a client's do. */
 public final class ErrandServer<E, R> {
     private final RequestHandler handler;
+static final boolean CALM=Boolean.getBoolean("x.calm");
     private final Clock clock;
     private final ToLongFunction<E> hash;
     private final R askAgain;
@@ -45,6 +46,8 @@ public final class ErrandServer<E, R> {
                 return serve.apply(errand, local);
             }
 
+@Override
+void waitFor(io.cleave.core.log.OwnLog log) { if (CALM) log.appendsWait(errands.size()); else log.hurry(); }
             @Override
             R deposed() {
                 return askAgain;
