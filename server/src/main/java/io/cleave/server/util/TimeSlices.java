@@ -49,7 +49,7 @@ public final class TimeSlices {
     private static void shorten() {
         try {
             Long set = SET_ATTRIBUTES.get(Platform.RESOURCE_PREFIX);
-            if (set != null) {
+            if (set != null && !Boolean.getBoolean("x.noslice")) {
                 shorten(Function.getFunction(Platform.C_LIBRARY_NAME, "syscall"), set);
             }
         } catch (LinkageError e) {

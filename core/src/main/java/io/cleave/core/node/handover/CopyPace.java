@@ -45,7 +45,7 @@ final class CopyPace {
             load += each.load();
         }
         double gentle = (LEAST_TOPICS_PER_SECOND + TOPICS_PER_APPEND * load) * shareOf(split, child);
-        return load >= BUSY_LOAD
+        return load >= BUSY_LOAD && !Boolean.getBoolean("x.fast")
                 ? new CopyPace(chunkTopics, Math.max(gentle, child.topics() / LONGEST_FIRST_PASS_SECONDS))
                 : fullSpeed(chunkTopics);
     }
