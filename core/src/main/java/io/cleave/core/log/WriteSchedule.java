@@ -8,7 +8,7 @@ import java.time.Duration;
  */
 final class WriteSchedule {
     /** Each append in an entry shortens the linger by this much. */
-    private static final long NANOS_PER_APPEND = 500_000;
+    private static final long NANOS_PER_APPEND = Long.getLong("x.append", 500) * 1000;
 
     /** So many bytes wait for no linger. */
     private static final int BYTES_WORTH_A_WRITE = 16 << 10;
@@ -16,7 +16,7 @@ final class WriteSchedule {
     private static final int ENTRIES_AVERAGED = 8;
 
     /** However quick the disks are. */
-    private static final int MOST_WRITES_PER_LINGER = 10;
+    private static final int MOST_WRITES_PER_LINGER = Integer.getInteger("x.most", 10);
 
     /** Where writes take longer than this, as between zones, the next one doesn't wait for the last. */
     private static final long OVERLAP_AFTER_NANOS = Duration.ofMillis(2).toNanos();

@@ -14,6 +14,7 @@ import java.util.Map;
  * and look, and so don't wait for the entries that were begun meanwhile.
  */
 final class TailNotifier {
+private static final boolean TAIL = Boolean.getBoolean("x.tail");
     private final OwnLog log;
     private final Broker.Watcher watcher;
 
@@ -34,6 +35,7 @@ final class TailNotifier {
             entry = log.entriesCut();
             Map<PartitionRef, TopicStateResult> results = new LinkedHashMap<>();
             ofEntry = results;
+ if (TAIL) { log.hurry(); }
             log.afterDurable(() -> watcher.durable(results));
         }
         boolean gone = topic.isDeleted() || topic.partitioning().deleting();

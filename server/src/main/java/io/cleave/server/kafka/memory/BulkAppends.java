@@ -13,7 +13,7 @@ public final class BulkAppends {
     public static final int MIN_BYTES = 8 << 10;
 
     /** For what has been let in and hasn't reached the node, and for what the log is behind with. */
-    static final int WINDOW_BYTES = 1 << 20;
+    static final int WINDOW_BYTES = Integer.getInteger("x.window", 1024) << 10;
 
     /** A request that arrives slowly, or is refused on its way to the node, keeps the others waiting no longer than this. */
     static final long MAX_TRANSIT_NANOS = Duration.ofMillis(5).toNanos();

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * it is written the same node has the entries in its {@link Tail}: losing any two nodes still leaves one that has them.
  */
 final class OwnCopyDelay {
-    static final long MAX_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+    static final long MAX_NANOS = TimeUnit.MILLISECONDS.toNanos(Long.getLong("x.hold", 25));
     static final int MAX_BYTES = 256 << 10;
 
     /** Beyond their usual time, after which the own bookie is asked to stand in for a late one. */

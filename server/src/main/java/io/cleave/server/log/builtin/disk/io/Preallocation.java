@@ -45,7 +45,7 @@ public final class Preallocation {
 
     /** For a write that has lengthened the file. */
     public long bytesAhead() {
-        boolean wantsOverwrites = overwrites < OVERWRITES_TIMED || isLengtheningSlow();
+        boolean wantsOverwrites = overwrites < OVERWRITES_TIMED || isLengtheningSlow() || Boolean.getBoolean("x.zeros");
         boolean worthwhile = usualWriteBytes < (wantsOverwrites ? LARGE_WRITE_BYTES : SMALL_WRITE_BYTES);
         return worthwhile ? Math.min(MAX_BYTES_AHEAD, WRITES_AHEAD * usualWriteBytes) : 0;
     }
