@@ -34,10 +34,13 @@ public final class ItemMap {
     /** By the lowest hash that each may hold. */
     private final TreeMap<Long, ItemPage> pages = new TreeMap<>(Map.of(Long.MIN_VALUE, new ItemPage()));
 
+    /** Null after whole ranges have changed, until it is needed. */
+    private @Nullable PageFinder finder;
+
     private long heapBytes;
     private long tombstones;
 
-    private boolean mayHaveOwnRetention;
+    private boolean mayNeedUpkeep;
     private int formatLevel = FormatLevel.FIRST;
 
     /** Written so that the compiler can't leave out the reads in {@link #prefetch}. */
@@ -81,6 +84,13 @@ public final class ItemMap {
         return slot < 0 ? null : page.topics[slot];
     }
 
+    /** Of the item's last change, or 0 if the hash holds none. */
+    public long stampOf(long hash) {
+        ItemPage page = pageOf(hash);
+        int slot = page.find(hash);
+        return slot < 0 ? 0 : page.stamps[slot];
+    }
+
     /** Brings the appends and their topics into the CPU's cache together, for the reason in {@link ItemPage#prefetch}. */
     public void prefetch(List<Append> appends) {
         @Nullable Topic[] found = new Topic[appends.size()];
@@ -98,7 +108,7 @@ public final class ItemMap {
     /** Adds, replaces or restamps. A topic that has changed must be put again, for its size to be counted. */
     public void put(RingItem topic, long stamp) {
         if (topic instanceof Topic each) {
-            mayHaveOwnRetention |= each.hasOwnRetention();
+            mayNeedUpkeep |= each.needsUpkeep();
             if (each.isChanging()) {
                 changing.put(each.hash(), each);
             } else if (!changing.isEmpty()) {
@@ -185,9 +195,9 @@ public final class ItemMap {
         return range.last();
     }
 
-    /** False only if no topic has a retention of its own, which saves looking for one. */
-    public boolean mayHaveOwnRetention() {
-        return mayHaveOwnRetention;
+    /** False only if no topic {@linkplain Topic#needsUpkeep needs it}, which saves looking for one. */
+    public boolean mayNeedUpkeep() {
+        return mayNeedUpkeep;
     }
 
     /** The stamp of the latest change, or 0. It touches no topic. */
@@ -240,7 +250,7 @@ public final class ItemMap {
         NavigableMap<Long, ItemPage> inside = pagesExactly(range);
         ItemMap removed = new ItemMap();
         removed.pages.putAll(inside);
-        removed.mayHaveOwnRetention = mayHaveOwnRetention;
+        removed.mayNeedUpkeep = mayNeedUpkeep;
         removed.heapBytes = heapBytes(range);
         heapBytes -= removed.heapBytes;
         removed.tombstones = tombstones(range);
@@ -254,6 +264,7 @@ public final class ItemMap {
         within(changing, range).clear();
         inside.clear();
         pages.put(range.first(), new ItemPage());
+        finder = null;
         return removed;
     }
 
@@ -263,7 +274,8 @@ public final class ItemMap {
         tombstones += other.tombstones(range) - tombstones(range);
         pagesExactly(range).clear();
         pages.putAll(other.pagesExactly(range));
-        mayHaveOwnRetention |= other.mayHaveOwnRetention;
+        finder = null;
+        mayNeedUpkeep |= other.mayNeedUpkeep;
         raiseFormatLevel(other.formatLevel);
 
         indexes.values().forEach(index -> within(index, range).clear());
@@ -282,7 +294,10 @@ public final class ItemMap {
     }
 
     private ItemPage pageOf(long hash) {
-        return pages.floorEntry(hash).getValue();
+        if (finder == null) {
+            finder = new PageFinder(pages);
+        }
+        return finder.pageOf(hash);
     }
 
     private Collection<ItemPage> pagesOver(HashRange range) {
@@ -299,7 +314,11 @@ public final class ItemMap {
 
     private void cutAt(long hash) {
         if (!pages.containsKey(hash)) {
-            pages.put(hash, pageOf(hash).splitAt(hash));
+            ItemPage upper = pages.floorEntry(hash).getValue().splitAt(hash);
+            pages.put(hash, upper);
+            if (finder != null) {
+                finder.add(hash, upper);
+            }
         }
     }
 }

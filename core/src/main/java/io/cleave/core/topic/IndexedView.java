@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 
 /** Finds a topic's batches by walking down from a copy of its index's right edge. */
 record IndexedView(
@@ -35,9 +36,14 @@ record IndexedView(
         if (deletedBefore == end) {
             return CompletableFuture.completedFuture(end);
         }
-        return new StartFinder(logs, pointer -> childrenOf(logs, pointer))
+        return startUnder(logs, logs::firstKept, deletedBefore);
+    }
+
+    /** Where it would start, at {@code from} or later, if each log began at the given entry. */
+    CompletableFuture<Long> startUnder(LogReader logs, LongFunction<CompletableFuture<Long>> firstKept, long from) {
+        return new StartFinder(firstKept, from, pointer -> childrenOf(logs, pointer))
                 .find(Pointer.readAll(new ByteReader(edge)), end)
-                .thenApply(kept -> Math.max(kept, deletedBefore));
+                .thenApply(kept -> Math.max(kept, from));
     }
 
     @Override
@@ -74,7 +80,7 @@ record IndexedView(
                         : search(logs, timestamp, start, end - 1).thenApply(Optional::of));
     }
 
-    private CompletableFuture<StoredBatch> search(LogReader logs, long timestamp, long low, long high) {
+    CompletableFuture<StoredBatch> search(LogReader logs, long timestamp, long low, long high) {
         expect(low <= high);
         long middle = (low + high) >>> 1;
         return descend(logs, Pointer.readAll(new ByteReader(edge)), end, new Sought(middle, 1, 1))
@@ -130,7 +136,7 @@ record IndexedView(
         return places;
     }
 
-    private CompletableFuture<List<Pointer>> childrenOf(LogReader logs, Pointer pointer) {
+    CompletableFuture<List<Pointer>> childrenOf(LogReader logs, Pointer pointer) {
         if (pointer.level() == 0) {
             return CompletableFuture.completedFuture(List.of(pointer));
         }

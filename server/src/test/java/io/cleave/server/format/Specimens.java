@@ -2,6 +2,7 @@ package io.cleave.server.format;
 
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Appended;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.ParameterizedType;
@@ -110,6 +111,11 @@ final class Specimens {
             }
             if (type == Append.class && component.getName().equals("digest")) {
                 choices.add(List.of(Append.NO_DIGEST)); // Only Cleave's client uses relays, and it needs none.
+                continue;
+            }
+            if (type == Appended.class && component.getName().equals("appendTime")) {
+                choices.add(
+                        List.of(Appended.NO_TIME)); // Cleave's client doesn't report it, so relays don't pass it on.
                 continue;
             }
             if (isResumption(component)) {

@@ -8,6 +8,7 @@ import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Table;
+import io.cleave.core.topic.Topic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,17 @@ public final class OwnerState {
                 .filter(LocalPartition::isServing)
                 .map(local -> local.partition().range())
                 .toList();
+    }
+
+    public boolean serves(long hash) {
+        LocalPartition local = partitionOf(hash);
+        return local != null && local.isServing();
+    }
+
+    /** The topic with this hash, unless it is deleted or isn't served here now. */
+    public @Nullable Topic served(long hash) {
+        Topic topic = serves(hash) ? topics.get(hash) : null;
+        return topic == null || topic.isDeleted() ? null : topic;
     }
 
     /** Of the topics that it holds, and of those on their way in. */
