@@ -296,7 +296,7 @@ public final class OwnLog {
             lastDurableNanos = clock.nanos();
             InFlight written = inFlight.remove();
             long took = lastDurableNanos - written.sinceNanos();
-            writeLatency.record(took, 1);
+            writeLatency.record(took, 1);io.cleave.core.log.Trace.since(1, System.nanoTime() - took);
             schedule.durableAfter(took);
             backlog.durable(written.bytes(), took, written.queued(), lastDurableNanos);
             durableStamp = written.stamp();

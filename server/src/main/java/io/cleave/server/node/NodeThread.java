@@ -138,7 +138,7 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
         wakeAtNanos = gathering ? Math.min(dueAt, gathersUntil) : dueAt;
         advice = node.advice();
         afterTick.run();
-        bytesWhileAsleep.set(0);
+io.cleave.core.log.Trace.since(8, clientsAt - MAX_NANOS_PER_TICK);bytesWhileAsleep.set(0);
         // Before looking at the queues, so that a task posted in between finds somebody to wake.
         awake.set(false);
         if (controlTasks.isEmpty() && clientTasks.isEmpty()) {

@@ -6,7 +6,7 @@ package io.cleave.core.node.recovery;
  */
 final class CheckpointPace {
     /** Other bytes for each byte of checkpoint. */
-    static final int USUAL = 3;
+    static final int USUAL = Integer.getInteger("x.pace", 3);
 
     static final int SLOWEST = 12;
 

@@ -33,7 +33,7 @@ public final class Checkpointer {
     private static final int ENTRY_COST = 2048;
 
     /** Left to its small entries, a quiet log with many topics would take longer to replay than a hot one. */
-    private static final int MAX_STEPS_PER_LEAST_GROWTH = 1024;
+    private static final int MAX_STEPS_PER_LEAST_GROWTH = Integer.getInteger("x.steps", 1024);
 
     /** A log that grows faster than this lets its checkpoints lie further apart in bytes, and no closer in time. */
     private static final double FAST_GROWTH_BYTES_PER_NANO = (4 << 20) / 1e9;

@@ -109,7 +109,7 @@ public final class RequestHandler {
                 // Whichever of the two let the answer go has just read the clock, which costs more than the rest of
                 // this.
                 long answeredAtNanos = Math.max(nowNanos, state.log.lastDurableNanos());
-                latencies.answered(appends, results, answeredAtNanos - arrivedAtNanos);
+                if ((arrivedAtNanos >> 7 & 3) == 0) io.cleave.core.log.Trace.since(2, arrivedAtNanos);latencies.answered(appends, results, answeredAtNanos - arrivedAtNanos);
             }
         });
     }

@@ -105,7 +105,7 @@ final class EntryFiles implements AutoCloseable {
                 FileId file = new FileId(newest, salts.nextLong());
                 writtenBytes.put(file, 0L);
                 spares.reuseOrCreate(file.in(folder));
-                current = new FileAppender(folder, file, access, buffer);
+                long t = System.nanoTime();current = new FileAppender(folder, file, access, buffer);io.cleave.core.log.Trace.since(10, t);
             }
             listener.stored(current.writeAndSync(entries));
             writtenBytes.put(current.file(), current.bytes());

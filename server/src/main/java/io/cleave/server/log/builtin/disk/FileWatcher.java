@@ -16,7 +16,7 @@ public final class FileWatcher {
     private static final int PAUSE_PER_WORK = 50;
 
     /** In each round. That takes half a second, and makes about 20 MiB/s with the pause. */
-    private static final long READ_BACK_BYTES = 32 << 20;
+    private static final long READ_BACK_BYTES = Long.getLong("x.readback", 32) << 20;
 
     private final EntryStore store;
     private final IntervalLimiter failureReports = new IntervalLimiter(Duration.ofMinutes(1));

@@ -38,7 +38,7 @@ import org.rocksdb.WriteBatch;
  */
 final class Index implements AutoCloseable {
     /** About the most that a start has to scan. */
-    private static final long BYTES_BETWEEN_MARKS = 64 << 20;
+    private static final long BYTES_BETWEEN_MARKS = Long.getLong("x.mark", 64) << 20;
 
     private static final int MAX_PLACES_GATHERED = 64;
     private static final int MAX_BYTES_GATHERED = 4 << 20;
@@ -177,7 +177,7 @@ final class Index implements AutoCloseable {
             bytesSinceMark = 0;
             rocks.write(batch ->
                     batch.put(MARK.key(0, 0), IndexKeys.value(last.file().number(), last.end())));
-            rocks.beginFlush();
+long t = System.nanoTime();rocks.beginFlush();io.cleave.core.log.Trace.since(9, t);
         }
     }
 

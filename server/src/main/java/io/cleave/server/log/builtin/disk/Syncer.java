@@ -180,7 +180,7 @@ public final class Syncer implements AutoCloseable {
             long startNanos = nanos.getAsLong();
             hangDetector.writeBegan(startNanos);
             sink.store(entries);
-            hangDetector.writeEnded();
+            hangDetector.writeEnded();io.cleave.core.log.Trace.since(3, startNanos);
             latency.record(nanos.getAsLong() - startNanos, 1);
             countStored(batch.size(), charge);
             batch.forEach(queued -> queued.stored().run());

@@ -31,7 +31,7 @@ final class ThirdCopy {
     private static final int GAPS_AVERAGED = 64;
 
     /** A log that writes more often than this is paying for short waits, which the quickest two of three give best. */
-    static final long MIN_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+    static final long MIN_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(Long.getLong("x.third", 3));
 
     private final ReplicaWriter third;
     private final List<ReplicaWriter> others;

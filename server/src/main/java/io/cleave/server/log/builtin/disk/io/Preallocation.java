@@ -31,7 +31,7 @@ public final class Preallocation {
     private static final int MAX_QUICK_LEAD = 1024;
 
     private static final int WRITES_AVERAGED = 16;
-    private static final int WRITES_AHEAD = 32;
+    private static final int WRITES_AHEAD = Integer.getInteger("x.ahead", 32);
     private static final int MAX_BYTES_AHEAD = 2 << 20;
 
     private final long[] overwriteNanos = new long[OVERWRITES_TIMED];
