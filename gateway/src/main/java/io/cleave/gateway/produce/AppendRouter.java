@@ -158,7 +158,7 @@ public final class AppendRouter implements Activity {
         for (PartitionQueue queue : List.copyOf(queues.values())) {
             if (queue.attempt != null && queue.attempt.node != routeOf(queue).node()) {
                 if (queue.isRepeatable()) {
-                    queue.abandonAttempt();
+                    queue.attemptEnded(null);
                 } else {
                     stranded.add(queue);
                 }
@@ -197,7 +197,7 @@ public final class AppendRouter implements Activity {
     private void abandonIfSilent(PartitionQueue queue) {
         if (queue.attempt != null && queue.attempt.transport.isSilent(queue.attempt.node)) {
             stranded.remove(queue);
-            queue.abandonAttempt();
+            queue.attemptEnded(null);
             advance(queue);
         }
     }
@@ -273,9 +273,9 @@ public final class AppendRouter implements Activity {
             PartitionQueue queue = request.queues.get(i);
             if (queue.isCarriedBy(request)) {
                 stranded.remove(queue);
-                if (!queue.requestEnded(request, isAnswered ? answers.get(i).partitionResponses() : null)) {
+                if (!queue.attemptEnded(isAnswered ? answers.get(i).partitionResponses() : null)) {
                     queue.retries = 0;
-                    if (isAnswered && queue.holdsNoAnswer() && !recovering.isEmpty()) {
+                    if (isAnswered && !recovering.isEmpty()) {
                         recovering.remove(routeOf(queue));
                     }
                 } else if (request.ringVersion == ring.version()) {

@@ -19,10 +19,6 @@ final class Batch {
     /** Whether an attempt has ended without saying if it stored the batch. */
     boolean inDoubt;
 
-    /** The last one that it was put in. */
-    @Nullable
-    GatheredRequest request;
-
     Batch(PendingProduce production, PartitionRef partition, ByteBuffer records) {
         this.production = production;
 

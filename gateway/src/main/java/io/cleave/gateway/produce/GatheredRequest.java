@@ -51,18 +51,11 @@ final class GatheredRequest extends ProduceRequestData implements CustomRequest 
                 || (queues.size() < MAX_QUEUES && bytes < FULL_BYTES && !queue.goesAlone && !queues.get(0).goesAlone);
     }
 
-    /** Begins an attempt at the queue's oldest batches, or lets the next ones join the attempt under way. */
+    /** Begins an attempt at the queue's oldest batches. */
     void add(PartitionQueue queue) {
         List<PartitionProduceData> carried = new ArrayList<>(Math.min(queue.batches.size(), MAX_QUEUES));
-<<<<<<< HEAD
         for (Batch batch : queue.batches) {
             var entry = new PartitionProduceData()
-=======
-        while (queue.carried < queue.batches.size() && (queue.attempt == null || queue.mayJoinAttempt(queue.carried))) {
-            Batch batch = queue.batches.get(queue.carried++);
-            batch.request = this;
-            carried.add(batch.production.kind.tag(new PartitionProduceData()
->>>>>>> cutover
                     .setIndex(batch.partition.index())
                     .setRecords(MemoryRecords.readableRecords(batch.records));
             carried.add(TransactionTags.tag(batch.production.kind.tag(entry), batch.production.transaction));
@@ -72,6 +65,7 @@ final class GatheredRequest extends ProduceRequestData implements CustomRequest 
             }
         }
         queue.attempt = this;
+        queue.carried = carried.size();
         PartitionRef partition = queue.key.partition();
         TopicProduceData topic =
                 Unkeyed.toProduce(queues.size()).setName(partition.topic()).setPartitionData(carried);

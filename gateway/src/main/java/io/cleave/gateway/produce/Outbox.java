@@ -62,7 +62,7 @@ final class Outbox {
         while (!queues.isEmpty() && request.hasRoomFor(queues.element())) {
             PartitionQueue queue = queues.remove();
             queue.isQueued = false;
-            if (queue.canSendOver(transport, node)) {
+            if (queue.canSend()) {
                 request.add(queue);
             }
         }

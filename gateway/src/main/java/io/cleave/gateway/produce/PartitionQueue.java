@@ -4,10 +4,6 @@ import io.cleave.core.ring.PartitionRef;
 import io.cleave.server.kafka.common.Batches;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.EnumSet;
-import io.cleave.client.internal.transport.Transport;
-import io.cleave.server.kafka.produce.ProduceApi;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -15,9 +11,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * One connection's unanswered batches for one partition, in the order that they came. It has one attempt under way at most,
  * which carries its oldest batches. So no batch can overtake another, whichever way each attempt goes.
- *
- * <p>An idempotent producer's later batches may join that attempt, in further requests on the same connection, since the owner
- * stores none of them out of turn. Once one of them isn't stored, the attempt takes no more, and is judged when all are answered.
  */
 final class PartitionQueue {
     record Key(Object source, PartitionRef partition) implements Comparable<Key> {
@@ -28,24 +21,15 @@ final class PartitionQueue {
         }
     }
 
-    /** No idempotent producer has more in flight. */
-    private static final int MAX_JOINED_BATCHES = 5;
-
-    /** What an owner may say of a batch only because it hasn't stored the one before. */
-    private static final Set<Errors> OUT_OF_TURN = EnumSet.of(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, Errors.UNKNOWN_PRODUCER_ID, ProduceApi.BACK_THROUGH_GATEWAY.error());
-
     final Key key;
     final List<Batch> batches = new ArrayList<>(2);
 
-    /** The latest request of the attempt that is under way. */
+    /** The request with the attempt that is under way. The answer to any other is ignored. */
     @Nullable
     GatheredRequest attempt;
 
     /** How many of the oldest batches that attempt carries. */
     int carried;
-
-    /** The answers to the first of those, from one that wasn't stored on, while the rest are awaited. */
-    private final List<@Nullable PartitionProduceResponse> answers = new ArrayList<>(0);
 
     boolean isQueued;
     boolean isResting;
@@ -64,62 +48,11 @@ final class PartitionQueue {
 
     @SuppressWarnings("ReferenceEquality") // Kafka's messages are equal if their contents are.
     boolean isCarriedBy(GatheredRequest request) {
-        return answers.size() < carried && batches.get(answers.size()).request == request;
+        return attempt == request;
     }
 
     boolean canSend() {
-        return !isResting && carried < batches.size() && (attempt == null || mayJoinAttempt(carried));
-    }
-
-    boolean canSendOver(Transport transport, int node) {
-        return canSend() && (attempt == null || (attempt.transport.equals(transport) && attempt.node == node));
-    }
-
-    /** Nothing joins a producer's first batch, since an owner that had refused that one would call the producer unknown. */
-    boolean mayJoinAttempt(int place) {
-        Batch oldest = batches.get(0);
-        if (!answers.isEmpty() || goesAlone || retries > 0 || oldest.inDoubt || oldest.production.isImpatient) {
-            return false;
-        }
-        for (int i = 1; i <= place; i++) {
-            if (i >= MAX_JOINED_BATCHES || !batches.get(i).follows(batches.get(i - 1))) {
-                return false;
-            }
-        }
-        return oldest.records.getInt(Batches.SEQUENCE) > 0;
-    }
-
-    /**
-     * Takes the answer to the attempt's oldest request, and returns whether the attempt has ended with batches to send again.
-     *
-     * @param results one for each batch in that request, or null if there was no answer
-     */
-    boolean requestEnded(GatheredRequest request, @Nullable List<PartitionProduceResponse> results) {
-        for (int i = 0; isCarriedBy(request); i++) {
-            answers.add(results == null ? null : results.get(i));
-        }
-        if (answers.size() == carried) {
-            return attemptEnded(answers);
-        }
-        while (!answers.isEmpty() && isStored(answers.get(0))) {
-            carried--;
-            batches.remove(0).attemptEnded(answers.remove(0));
-        }
-        return false;
-    }
-
-    private static boolean isStored(@Nullable PartitionProduceResponse result) {
-        return result != null && result.errorCode() == Errors.NONE.code();
-    }
-
-    /** Whether every answer so far has been given to the producer. */
-    boolean holdsNoAnswer() {
-        return answers.isEmpty();
-    }
-
-    /** Waits no longer for the answers that are missing. */
-    void abandonAttempt() {
-        attemptEnded(answers);
+        return attempt == null && !isResting && !batches.isEmpty();
     }
 
     /** Whether the attempt under way could be made again elsewhere without waiting for its answer. */
@@ -130,22 +63,22 @@ final class PartitionQueue {
     /**
      * Ends the attempt under way, and returns whether any of its batches must be sent again.
      *
-     * @param results for the batches that it carried; one that is null or missing means that there was no answer
+     * @param results one for each batch that it carried, or null if there was no answer
      */
-    boolean attemptEnded(List<@Nullable PartitionProduceResponse> results) {
+    boolean attemptEnded(@Nullable List<PartitionProduceResponse> results) {
         boolean wasAlone = goesAlone;
         goesAlone = false;
         gap = null;
         int kept = 0;
         for (int i = 0; i < carried; i++) {
             Batch batch = batches.get(i);
-            PartitionProduceResponse result = i < results.size() ? results.get(i) : null;
+            PartitionProduceResponse result = results == null ? null : results.get(i);
             // A node limits what a whole request may decompress to, and another client may have used that up.
             boolean crowdedOut = !wasAlone && result != null && result.errorCode() == Errors.MESSAGE_TOO_LARGE.code();
             goesAlone |= crowdedOut;
-            Errors error = result == null ? Errors.REQUEST_TIMED_OUT : Errors.forCode(result.errorCode());
-            boolean overtook = (error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER && batch.follows(gap))
-                    || (OUT_OF_TURN.contains(error) && kept > 0 && batch.follows(batches.get(0)));
+            boolean overtook = result != null
+                    && result.errorCode() == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code()
+                    && (batch.follows(gap) || (kept > 0 && batch.follows(batches.get(0))));
             if (crowdedOut || overtook || batch.attemptEnded(result)) {
                 batches.set(kept++, batch);
             } else if (gap == null && batch.leavesGap()) {
@@ -153,7 +86,8 @@ final class PartitionQueue {
             }
         }
         batches.subList(kept, carried).clear();
-        forgetAttempt();
+        attempt = null;
+        carried = 0;
         if (gap != null) {
             kept -= (int) batches.stream().limit(kept).filter(this::isBehindGap).count();
             giveUpBehindGap();
@@ -179,11 +113,6 @@ final class PartitionQueue {
             batches.get(i).giveUp();
         }
         batches.clear();
-        forgetAttempt();
-    }
-
-    private void forgetAttempt() {
-        answers.clear();
         attempt = null;
         carried = 0;
     }

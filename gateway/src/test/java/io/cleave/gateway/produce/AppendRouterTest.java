@@ -46,56 +46,6 @@ class AppendRouterTest {
     }
 
     @Test
-    void anIdempotentProducersBatchesDoNotWaitForEachOthersAnswers() {
-        Rig rig = new Rig();
-        List<Write> writes = rig.writeOneByOne(rig.new Producer(1), 3);
-        assertThat(rig.owners.queuesPerRequest).hasSize(4);
-
-        rig.owners.arrive(0);
-        rig.owners.answer(0);
-        assertThat(writes).extracting(write -> write.error).containsExactly(Errors.NONE, null, null);
-        rig.settle();
-        assertThat(writes).extracting(write -> write.offset).containsExactly(1L, 2L, 3L);
-    }
-
-    @Test
-    void anotherProducersBatchesDo() {
-        Rig rig = new Rig();
-        rig.writeOneByOne(rig.new Producer(NOT_IDEMPOTENT), 3);
-
-        assertThat(rig.owners.queuesPerRequest).hasSize(2);
-    }
-
-    @Test
-    void aBatchThatJoinedOneWhichIsSentAgainIsSentAgainToo() {
-        for (Errors error : List.of(Errors.NONE, Errors.UNKNOWN_PRODUCER_ID, Errors.FENCED_LEADER_EPOCH)) {
-            Rig rig = new Rig();
-            List<Write> writes = rig.writeOneByOne(rig.new Producer(1), 2);
-            for (Errors objection : List.of(Errors.NOT_LEADER_OR_FOLLOWER, error)) {
-                rig.owners.objection = (value, queues) -> objection;
-                rig.owners.arrive(0);
-            }
-            rig.owners.objection = (value, queues) -> Errors.NONE;
-            rig.settle();
-
-            assertThat(writes).extracting(write -> write.offset).containsExactly(1L, 2L);
-        }
-    }
-
-    @Test
-    void batchesThatJoinedARefusedOneGoBackAsSurelyNotStored() {
-        for (Errors refusal : REFUSALS) {
-            Rig rig = new Rig();
-            List<Write> writes = rig.writeOneByOne(rig.new Producer(1), 3);
-            rig.owners.objection = (value, queues) -> value.equals(writes.get(1).value) ? refusal : Errors.NONE;
-            rig.settle();
-
-            assertThat(writes).extracting(write -> write.error).containsExactly(Errors.NONE, refusal, Errors.NOT_LEADER_OR_FOLLOWER);
-            assertThat(rig.held).hasValue(0);
-        }
-    }
-
-    @Test
     void onlyAnIdempotentBatchIsRepeatedAfterItsAnswerIsLost() {
         Rig rig = new Rig();
         Write safe = rig.new Producer(1).write(LOWER);
@@ -368,17 +318,6 @@ class AppendRouterTest {
             if (owners.spreadRing()) {
                 router.ringChanged();
             }
-        }
-
-        /** After a first batch has been stored, so many more come, each in time for another request. */
-        List<Write> writeOneByOne(Producer producer, int count) {
-            producer.write(LOWER);
-            settle();
-            for (int i = 0; i < count; i++) {
-                producer.write(LOWER);
-                pass(1);
-            }
-            return producer.writes.subList(1, count + 1);
         }
 
         void storeAndLoseTheAnswer() {
