@@ -207,6 +207,7 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         if (message instanceof Control.LookAt look && acceptsFence(from, look.fence())) {
             heardFromCoordinatorNanos = environment.clock().nanos();
             heartbeatNanos = TimeUnit.MILLISECONDS.toNanos(Control.LookAt.heartbeatMsFor(look.nodeTimeoutMs()));
+            advisor.setMeanAppends(look.meanAppends());
             if (look.version() > table.version()) {
                 environment.network().send(from, new Gossip.Behind(table.version()));
             }

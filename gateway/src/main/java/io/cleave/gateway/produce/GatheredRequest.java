@@ -54,7 +54,9 @@ final class GatheredRequest extends ProduceRequestData implements CustomRequest 
     /** Begins an attempt at the queue's oldest batches. */
     void add(PartitionQueue queue) {
         List<PartitionProduceData> carried = new ArrayList<>(Math.min(queue.batches.size(), MAX_QUEUES));
-        for (Batch batch : queue.batches) {
+        while (queue.carried < queue.batches.size() && (queue.attempt == null || queue.mayJoinAttempt(queue.carried))) {
+            Batch batch = queue.batches.get(queue.carried++);
+            batch.request = this;
             var entry = new PartitionProduceData()
                     .setIndex(batch.partition.index())
                     .setRecords(MemoryRecords.readableRecords(batch.records));
