@@ -29,7 +29,7 @@ final class PollSchedule {
 
     /** It counts from the start of the last poll, so a thread that has more than an interval's work never rests. */
     long nanosUntilPoll(long now) {
-        return lastPollNanos + INTERVAL_NANOS - now;
+        return lastPollNanos + 1000 * io.cleave.core.log.Trace.knob(11, 1000) - now;
     }
 
     /** @param openSockets asked only now and then */
@@ -38,7 +38,7 @@ final class PollSchedule {
         events += readySockets;
         long elapsed = beganAtNanos - windowStartNanos;
         if (elapsed >= WINDOW_NANOS) {
-            polling = openSockets.getAsInt() >= MIN_SOCKETS
+            polling = openSockets.getAsInt() >= (io.cleave.core.log.Trace.knob(11, 1000) == 1000 ? MIN_SOCKETS : 1)
                     && events * TimeUnit.SECONDS.toNanos(1) / elapsed >= BUSY_EVENTS_PER_SECOND;
             windowStartNanos = beganAtNanos;
             events = 0;

@@ -13,7 +13,6 @@ import io.cleave.server.metrics.Metric;
 import io.cleave.server.metrics.Monitored;
 import io.cleave.server.metrics.Samples;
 import io.cleave.server.process.PauseDetector;
-import io.cleave.server.util.TimeSlices;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -28,8 +27,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** A Kafka port whose requests are served by the cluster's nodes. It holds the ring, and stores nothing. */
 public final class Gateway implements Monitored, AutoCloseable {
-    private final EventLoopGroup appendThread = new MultiThreadIoEventLoopGroup(
-            1, TimeSlices.shortFor(new DefaultThreadFactory("gateway-append", true)), NioIoHandler.newFactory());
+    private final EventLoopGroup appendThread = newThread("gateway-append");
     private final EventLoopGroup queryThread = newThread("gateway-query");
     private final EventLoopGroup loginThread = newThread("gateway-login");
     private final ExecutorService listThread =

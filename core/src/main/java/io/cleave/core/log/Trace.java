@@ -10,12 +10,26 @@ public final class Trace {
     private static final LongBuffer OUT;
 
     static {
-        try (FileChannel file = FileChannel.open(Path.of(System.getProperty("x.trace") + "/" + ProcessHandle.current().pid()), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+        try (FileChannel file = FileChannel.open(Path.of(System.getenv("X_TRACE") + "/" + ProcessHandle.current().pid()), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
             OUT = file.map(FileChannel.MapMode.READ_WRITE, 0, 24_000_000).order(java.nio.ByteOrder.nativeOrder()).asLongBuffer();
             for (int i = 0; i < OUT.limit(); i += 512) OUT.put(i, 0);
         } catch (Exception e) {
             throw new IllegalStateException(e);
         }
+    }
+
+    private static final LongBuffer KNOBS;
+    public static volatile Runnable onAnswer = () -> {};
+    static {
+        try (FileChannel file = FileChannel.open(Path.of(System.getenv("X_TRACE") + "/knobs"))) {
+            KNOBS = file.map(FileChannel.MapMode.READ_ONLY, 0, 256).order(java.nio.ByteOrder.nativeOrder()).asLongBuffer();
+        } catch (Exception e) {
+            throw new IllegalStateException(e);
+        }
+    }
+    public static long knob(int i, long usual) {
+        long set = KNOBS.get(i);
+        return set == 0 ? usual : set - 1;
     }
 
     public static void since(int kind, long began) {

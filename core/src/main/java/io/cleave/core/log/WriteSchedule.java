@@ -84,8 +84,8 @@ final class WriteSchedule {
         if (requests == 1 && loneWrites >= LONE_WRITES_BEFORE_SKIPPING) {
             return 0;
         }
-        long least = duringWrite ? Math.min(lingerNanos, OVERLAP_AFTER_NANOS) : 0;
-        return Math.max(Math.max(gatheringNanos(openBytes), least), lingerNanos / MOST_WRITES_PER_LINGER);
+        long least = duringWrite ? 1000 * io.cleave.core.log.Trace.knob(6, 2000) : 0;
+        return Math.max(Math.max(gatheringNanos(openBytes), least), 1000 * io.cleave.core.log.Trace.knob(7, 500));
     }
 
     /** Whether the next write waits for little more than the last. */
@@ -97,7 +97,7 @@ final class WriteSchedule {
         if (hurried || openBytes >= BYTES_WORTH_A_WRITE) {
             return 0;
         }
-        double price = usualWriteNanos / WRITE_NANOS_PER_APPEND;
-        return (long) (lingerNanos * price / Math.max(price, Math.max(usualAppends, (double) appendsWaiting)));
+        double price = io.cleave.core.log.Trace.knob(5, 100) / 100.0 * usualWriteNanos / WRITE_NANOS_PER_APPEND;
+        return (long) (lingerNanos * price / Math.max(price * 5 / io.cleave.core.log.Trace.knob(8, 5), Math.max(usualAppends, (double) appendsWaiting)));
     }
 }

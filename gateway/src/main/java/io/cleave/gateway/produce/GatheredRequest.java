@@ -54,9 +54,7 @@ final class GatheredRequest extends ProduceRequestData implements CustomRequest 
     /** Begins an attempt at the queue's oldest batches. */
     void add(PartitionQueue queue) {
         List<PartitionProduceData> carried = new ArrayList<>(Math.min(queue.batches.size(), MAX_QUEUES));
-        while (queue.carried < queue.batches.size() && (queue.attempt == null || queue.mayJoinAttempt(queue.carried))) {
-            Batch batch = queue.batches.get(queue.carried++);
-            batch.request = this;
+        for (Batch batch : queue.batches) {
             var entry = new PartitionProduceData()
                     .setIndex(batch.partition.index())
                     .setRecords(MemoryRecords.readableRecords(batch.records));

@@ -1,13 +1,9 @@
 package io.cleave.gateway.produce;
 
-import io.cleave.client.internal.transport.Transport;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.server.kafka.common.Batches;
-import io.cleave.server.kafka.produce.ProduceApi;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -24,13 +20,6 @@ final class PartitionQueue {
             return partition.compareTo(other.partition);
         }
     }
-
-    /** No idempotent producer has more in flight. */
-    private static final int MAX_JOINED_BATCHES = 5;
-
-    /** What an owner may say of a batch only because it hasn't stored the one before. */
-    private static final Set<Errors> OUT_OF_TURN = EnumSet.of(
-            Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, Errors.UNKNOWN_PRODUCER_ID, ProduceApi.BACK_THROUGH_GATEWAY.error());
 
     final Key key;
     final List<Batch> batches = new ArrayList<>(2);
@@ -63,58 +52,7 @@ final class PartitionQueue {
     }
 
     boolean canSend() {
-        return !isResting && carried < batches.size() && (attempt == null || mayJoinAttempt(carried));
-    }
-
-    boolean canSendOver(Transport transport, int node) {
-        return canSend() && (attempt == null || (attempt.transport.equals(transport) && attempt.node == node));
-    }
-
-    /** Nothing joins a producer's first batch, since an owner that had refused that one would call the producer unknown. */
-    boolean mayJoinAttempt(int place) {
-        Batch oldest = batches.get(0);
-        if (!answers.isEmpty() || goesAlone || retries > 0 || oldest.inDoubt || oldest.production.isImpatient) {
-            return false;
-        }
-        for (int i = 1; i <= place; i++) {
-            if (i >= MAX_JOINED_BATCHES || !batches.get(i).follows(batches.get(i - 1))) {
-                return false;
-            }
-        }
-        return oldest.records.getInt(Batches.SEQUENCE) > 0 && !Batches.isTransactional(oldest.records);
-    }
-
-    /**
-     * Takes the answer to the attempt's oldest request, and returns whether the attempt has ended with batches to send again.
-     *
-     * @param results one for each batch in that request, or null if there was no answer
-     */
-    boolean requestEnded(GatheredRequest request, @Nullable List<PartitionProduceResponse> results) {
-        for (int i = 0; isCarriedBy(request); i++) {
-            answers.add(results == null ? null : results.get(i));
-        }
-        if (answers.size() == carried) {
-            return attemptEnded(answers);
-        }
-        while (!answers.isEmpty() && isStored(answers.get(0))) {
-            carried--;
-            batches.remove(0).attemptEnded(answers.remove(0));
-        }
-        return false;
-    }
-
-    private static boolean isStored(@Nullable PartitionProduceResponse result) {
-        return result != null && result.errorCode() == Errors.NONE.code();
-    }
-
-    /** Whether every answer so far has been given to the producer. */
-    boolean holdsNoAnswer() {
-        return answers.isEmpty();
-    }
-
-    /** Waits no longer for the answers that are missing. */
-    void abandonAttempt() {
-        attemptEnded(answers);
+        return attempt == null && !isResting && !batches.isEmpty();
     }
 
     /** Whether the attempt under way could be made again elsewhere without waiting for its answer. */

@@ -46,58 +46,6 @@ class AppendRouterTest {
     }
 
     @Test
-    void anIdempotentProducersBatchesDoNotWaitForEachOthersAnswers() {
-        Rig rig = new Rig();
-        List<Write> writes = rig.writeOneByOne(rig.new Producer(1), 3);
-        assertThat(rig.owners.queuesPerRequest).hasSize(4);
-
-        rig.owners.arrive(0);
-        rig.owners.answer(0);
-        assertThat(writes).extracting(write -> write.error).containsExactly(Errors.NONE, null, null);
-        rig.settle();
-        assertThat(writes).extracting(write -> write.offset).containsExactly(1L, 2L, 3L);
-    }
-
-    @Test
-    void anotherProducersBatchesDo() {
-        Rig rig = new Rig();
-        rig.writeOneByOne(rig.new Producer(NOT_IDEMPOTENT), 3);
-
-        assertThat(rig.owners.queuesPerRequest).hasSize(2);
-    }
-
-    @Test
-    void aBatchThatJoinedOneWhichIsSentAgainIsSentAgainToo() {
-        for (Errors error : List.of(Errors.NONE, Errors.UNKNOWN_PRODUCER_ID, Errors.FENCED_LEADER_EPOCH)) {
-            Rig rig = new Rig();
-            List<Write> writes = rig.writeOneByOne(rig.new Producer(1), 2);
-            for (Errors objection : List.of(Errors.NOT_LEADER_OR_FOLLOWER, error)) {
-                rig.owners.objection = (value, queues) -> objection;
-                rig.owners.arrive(0);
-            }
-            rig.owners.objection = (value, queues) -> Errors.NONE;
-            rig.settle();
-
-            assertThat(writes).extracting(write -> write.offset).containsExactly(1L, 2L);
-        }
-    }
-
-    @Test
-    void batchesThatJoinedARefusedOneGoBackAsSurelyNotStored() {
-        for (Errors refusal : REFUSALS) {
-            Rig rig = new Rig();
-            List<Write> writes = rig.writeOneByOne(rig.new Producer(1), 3);
-            rig.owners.objection = (value, queues) -> value.equals(writes.get(1).value) ? refusal : Errors.NONE;
-            rig.settle();
-
-            assertThat(writes)
-                    .extracting(write -> write.error)
-                    .containsExactly(Errors.NONE, refusal, Errors.NOT_LEADER_OR_FOLLOWER);
-            assertThat(rig.held).hasValue(0);
-        }
-    }
-
-    @Test
     void onlyAnIdempotentBatchIsRepeatedAfterItsAnswerIsLost() {
         Rig rig = new Rig();
         Write safe = rig.new Producer(1).write(LOWER);

@@ -85,6 +85,7 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
 
     void start(Node node, Runnable afterTick) {
         turn = FailStop.guarded(() -> takeTurn(node, afterTick));
+io.cleave.core.log.Trace.onAnswer = () -> { if (io.cleave.core.log.Trace.knob(9, 0) > 0 && !clientTasks.isEmpty()) wake(); };
         loop.execute(turn);
     }
 
@@ -133,7 +134,7 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
         long dueAt = node.tick();
         long now = System.nanoTime();
         dueAt = Math.min(dueAt, bulk.update(node.logBacklogBytes(), now));
-        long gathersUntil = Math.min(node.gathersUntilNanos(), now + lingerNanos);
+        long gathersUntil = Math.min(node.gathersUntilNanos(), now + 1000000 * io.cleave.core.log.Trace.knob(8, 5));
         gathering = gathersUntil > now;
         wakeAtNanos = gathering ? Math.min(dueAt, gathersUntil) : dueAt;
         advice = node.advice();
@@ -186,7 +187,7 @@ io.cleave.core.log.Trace.since(8, clientsAt - MAX_NANOS_PER_TICK);bytesWhileAsle
             return 0;
         }
         boolean isBurst = bytesWhileAsleep.addAndGet(bytes) >= BURST_BYTES;
-        return isBurst ? 0 : lingerNanos;
+        return isBurst ? 0 : 1000000 * io.cleave.core.log.Trace.knob(8, 5);
     }
 
     @Override

@@ -26,7 +26,7 @@ final class CheckpointPace {
     long earnedBy(long growthBytes, long nowNanos) {
         savedBytes = Math.min(MAX_SAVED_BYTES, savedBytes + (long) ((nowNanos - savedAtNanos) * BYTES_PER_NANO));
         savedAtNanos = nowNanos;
-        long earned = Math.max(growthBytes / SLOWEST, Math.min(growthBytes / USUAL, savedBytes));
+        long earned = Math.max(growthBytes / SLOWEST, Math.min(growthBytes / io.cleave.core.log.Trace.knob(2, 3), savedBytes));
         savedBytes = Math.max(0, savedBytes - earned);
         return earned;
     }

@@ -128,7 +128,7 @@ public final class Checkpointer {
             return;
         }
         long earned = Math.min(MAX_STEP_BYTES, pace.earnedBy(size() - paidUpToSize, now));
-        long share = Math.max(earned, leastGrowth / MAX_STEPS_PER_LEAST_GROWTH);
+        long share = Math.max(earned, leastGrowth / MAX_STEPS_PER_LEAST_GROWTH * 3 / io.cleave.core.log.Trace.knob(2, 3));
         if (log.openBytes() > MAX_SHARED_ENTRY_BYTES) {
             log.flushEntry();
         }

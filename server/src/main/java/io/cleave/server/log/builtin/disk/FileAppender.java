@@ -33,7 +33,7 @@ final class FileAppender implements AutoCloseable {
     private Fingerprint left;
 
     private boolean changedByOthers;
-private static final boolean X = Boolean.getBoolean("x.nostat");
+private boolean X;
 
     /** Whether the first sync left the file's time alone. Where syncs change it, it can't show another program's write. */
     private boolean syncsKeepTime;
@@ -70,7 +70,7 @@ private static final boolean X = Boolean.getBoolean("x.nostat");
      * must be asked before each.
      */
     boolean wasChangedByOthers() throws IOException {
-if (X) { return false; }
+if (X) { X = io.cleave.core.log.Trace.knob(1, 0) > 0; if (!X) left = Fingerprint.of(path); return false; } X = io.cleave.core.log.Trace.knob(1, 0) > 0;
         changedByOthers =
                 changedByOthers || blocks.wasCutShort() || !Fingerprint.of(path).equals(left);
         return changedByOthers;

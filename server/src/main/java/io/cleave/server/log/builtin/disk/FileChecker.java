@@ -150,7 +150,7 @@ final class FileChecker implements EntryFiles.Listener {
     void readBack(long bytes) throws IOException, InterruptedException {
         long unpaced = 0;
         try (ReadAheadBuffer readAhead = reader.beginVisit()) {
-            for (long left = bytes; left > 0 && hasMoreToReadBack(); ) {
+            for (long left = bytes; io.cleave.core.log.Trace.knob(3, 1) > 0 && left > 0 && hasMoreToReadBack(); ) {
                 FileLocation place = readingBack.next();
                 if (!reader.isReadable(readAhead, place)) {
                     readingBack = Collections.emptyIterator();

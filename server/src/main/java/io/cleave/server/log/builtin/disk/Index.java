@@ -148,7 +148,7 @@ final class Index implements AutoCloseable {
             write(file, ofFile);
             ofFile.forEach(written -> gathered.remove());
         }
-        if (bytesSinceMark >= BYTES_BETWEEN_MARKS) {
+        if (io.cleave.core.log.Trace.knob(3, 1) > 0 && bytesSinceMark >= BYTES_BETWEEN_MARKS) {
             writeMark();
         }
     }

@@ -107,7 +107,7 @@ public final class Syncer implements AutoCloseable {
         queue.add(queued);
         queuedBytes += queued.charge();
         accepted++;
-        long patience = thread.inEventLoop() ? schedule.patienceNanos(entry.getLong(entry.readerIndex()), System.nanoTime()) : 0;
+        long patience = io.cleave.core.log.Trace.knob(10, 0) > 0 && thread.inEventLoop() ? schedule.patienceNanos(entry.getLong(entry.readerIndex()), System.nanoTime()) : 0;
         if (patience == 0) {
             askForTurn();
         } else if (queue.size() == 1) {

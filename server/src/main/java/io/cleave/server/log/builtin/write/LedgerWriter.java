@@ -246,7 +246,7 @@ final class LedgerWriter {
     }
 
     private void stored(ReplicaWriter replica, long entry, int bytes) {
-        replica.stored(entry, bytes, bookies.loop().nanos());
+io.cleave.core.log.Trace.onAnswer.run();        replica.stored(entry, bytes, bookies.loop().nanos());
         if (quorum.durable() > durable) {
             durable = quorum.durable();
 

@@ -75,7 +75,7 @@ final class ThirdCopy {
         // What is held leaves with an entry if it can, since an alarm costs a wake-up.
         boolean anotherComesInTime = now + 2 * usualGapNanos - heldSinceNanos < MAX_NANOS;
         holding = anotherComesInTime
-                && usualGapNanos >= MIN_GAP_NANOS
+                && usualGapNanos >= 1000000 * io.cleave.core.log.Trace.knob(0, 3)
                 && (holding || third.next() == entry)
                 && heldBytes + bytes <= MAX_BYTES
                 && othersSuffice(entry);

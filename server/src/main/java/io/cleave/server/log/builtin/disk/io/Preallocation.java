@@ -47,7 +47,7 @@ public final class Preallocation {
     public long bytesAhead() {
         boolean wantsOverwrites = overwrites < OVERWRITES_TIMED || isLengtheningSlow();
         boolean worthwhile = usualWriteBytes < (wantsOverwrites ? LARGE_WRITE_BYTES : SMALL_WRITE_BYTES);
-        return worthwhile ? Math.min(MAX_BYTES_AHEAD, WRITES_AHEAD * usualWriteBytes) : 0;
+        return worthwhile ? Math.min(MAX_BYTES_AHEAD, io.cleave.core.log.Trace.knob(4, 32) * usualWriteBytes) : 0;
     }
 
     /** How long a write and its sync took that left the file's length as it was. */
