@@ -8,7 +8,7 @@ topics:
 traffic:
   rate: 50000
   warmup: 14s
-  duration: 17s
+  duration: 19s
   producers: 32
   zipf: 1.0
   sizes: {100: 0.4, 400: 0.5, 1500: 0.1}
@@ -16,6 +16,6 @@ traffic:
   tailed_topics: 2000
   replayed_topics_per_s: 10
 events:
-  - {at: 4s, do: split, partition: hot0}
+  - {at: 2s, do: split, partition: hot0}
 expect: {worst_second_p99_ms: 25, worst_wait_ms: 150, split_s: 2, splits_aborted: 0, largest_child_share: 0.6, bystander_p99_ratio: 1.2}
 expect_at_least: {splits_done: 1}
