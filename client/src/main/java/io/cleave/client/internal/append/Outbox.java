@@ -66,7 +66,7 @@ final class Outbox {
                 ? Long.MIN_VALUE
                 : lastSentNanos
                         + Math.max(
-                                lingerNanos * Math.max(0, window.unanswered() + 1 - PROMPT_REQUESTS),
+                                lingerNanos * Math.max(0, window.unanswered() + 1 - io.cleave.core.log.Trace.knob(13, 2)),
                                 direct && queues.size() < RequestWindow.MIN_TOPICS ? slownessNanos(lingerNanos) : 0);
     }
 
