@@ -3,6 +3,7 @@ package io.cleave.gateway;
 import io.cleave.core.ring.Address;
 import io.cleave.server.admin.http.MetricsServer;
 import io.cleave.server.metrics.ProcessMonitor;
+import io.cleave.server.process.DescriptorTable;
 import io.cleave.server.process.FailStop;
 import io.cleave.server.process.Watchdog;
 import io.cleave.server.security.Revocations;
@@ -36,6 +37,7 @@ public final class GatewayMain {
 
     private static void serve(GatewayOptions options, Address metrics, Watchdog watchdog) {
         ProcessMonitor monitor = new ProcessMonitor(List.of(ROLE), "", watchdog::problem);
+        DescriptorTable.growInBackground();
         Gateway gateway = new Gateway(options);
         Optional<Revocations> revocations =
                 options.keys().map(keys -> Revocations.following(new NodesRevocations(keys, gateway::knownNodes)));

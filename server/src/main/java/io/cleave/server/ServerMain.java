@@ -22,6 +22,7 @@ import io.cleave.server.peer.ClusterIdentity;
 import io.cleave.server.peer.Peers;
 import io.cleave.server.peer.StoredTable;
 import io.cleave.server.peer.TableFeed;
+import io.cleave.server.process.DescriptorTable;
 import io.cleave.server.process.FailStop;
 import io.cleave.server.process.FolderGuard;
 import io.cleave.server.process.JvmDefaults;
@@ -125,6 +126,9 @@ public final class ServerMain {
         Set<Role> roles = config.roles();
         if (roles.isEmpty()) {
             throw new ConfigException("roles is empty: give any of node, coordinator and store, with commas");
+        }
+        if (roles.contains(Role.NODE) || roles.contains(Role.COORDINATOR)) {
+            DescriptorTable.growInBackground();
         }
         ClusterIdentity identity = keep(ClusterIdentity.open(config.dataDir()));
         UnpackedLibraries.avoidNoexec(config.dataDir().resolve("native"));
