@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Audits one feature under faults: lab/episodes.sh kept|transactions|family SECONDS SEED [EPISODE,...]
+# Audits one feature under faults: lab/episodes.sh kept|transactions|family|feed|retention SECONDS SEED [EPISODE,...]
 # The episodes are played in turn, each at least once, while partitions are split, moved and merged:
 #   strike   a node is killed, paused or cut off      faults   one of lab/audit.sh's ordinary episodes
 #   restart  everything is killed                     gateway  the gateway is killed or paused
@@ -8,6 +8,17 @@
 #   grow     a node is added, under strikes           move     the store is moved
 #   lengthen the retention is longer for a while      keep     the retention goes from 10 s to a week
 #   calm     nothing fails                            rewrite  the reclaim age becomes 10 s
+#   hold     requests outlast their timeouts          power    all disks forget what isn't synced; it needs root
+#   stall    the lease holder stalls in mid-split     rings    the ring changes four times a second
+#   split-restart everything is killed at 60% of a split, and some then can't reach the store
+# Only for seeds from 100 up, which have zones:
+#   zone     one is paused, cut off or loses disks    two-zones  two are killed, and the first returns
+# Only for feed:
+#   lag      it stands still until records expire     flood    it falls 256 MiB behind; play it after keep
+#   restore  a backup is restored, and what was written since is lost; play it after keep
+# Only for retention, each under a strike:
+#   shorter  it becomes 10 s                          longer   it becomes a week
+#   shorter-edit  it becomes 10 s while three topics get a longer one of their own
 # Only for kept, which is about compacted and long-lived topics:
 #   restore       the store is lost, and restored
 #   shed-restore  so is a backup from before copies were given away; play it after keep
@@ -21,6 +32,8 @@ case ${1:-}:$# in
   kept:[34]) audit=KeptAudit usual=strike,faults,full,lengthen,strike,restore,faults,damage,move,restart ;;
   transactions:[34]) audit=TransactionAudit usual=strike,faults,gateway,strike,restart,faults ;;
   family:[34]) audit=FamilyAudit usual=strike,faults,gateway,strike,restart,faults ;;
+  feed:[34]) audit=FeedAudit usual=lag,faults,keep,restore,flood ;;
+  retention:[34]) audit=RetentionAudit usual=shorter,longer,shorter-edit,longer,faults ;;
   *) sed -n 's/^# //p' "$0" >&2 && exit 2 ;;
 esac
 # Transactions are still behind their switch, Api.HAS_TRANSACTIONS.

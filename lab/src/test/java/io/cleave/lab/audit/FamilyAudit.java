@@ -2,17 +2,8 @@ package io.cleave.lab.audit;
 
 import io.cleave.client.CleaveClient;
 import io.cleave.core.access.Quota;
-import io.cleave.core.access.Right;
-import io.cleave.core.access.Scope;
 import io.cleave.lab.audit.Evidence.Fate;
 import io.cleave.lab.audit.ValueSource.Letter;
-import io.cleave.lab.os.Folders;
-import io.cleave.server.admin.api.QuotaView;
-import io.cleave.server.admin.api.ScopeView;
-import io.cleave.server.admin.api.TokenOrder;
-import io.cleave.server.security.KeyFolder;
-import io.cleave.server.security.TokenFiles;
-import io.cleave.server.security.Tokens;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
@@ -83,12 +74,7 @@ public final class FamilyAudit {
 
     /** Returns the folder with its clients' settings. The tenant creates its carrier itself. */
     private Path addTenant(String prefix, Quota quota) throws Exception {
-        Path folder = Folders.create(stage.folder.resolve(prefix + "keys"));
-        String secret = new TokenFiles(folder, "client").create(Right.CLIENT, new KeyFolder(stage.keys).authority());
-        stage.cluster
-                .admin()
-                .addToken(new TokenOrder(
-                        prefix, null, Tokens.digest(secret), ScopeView.of(Scope.under(prefix)), QuotaView.of(quota)));
+        Path folder = stage.addTenant(prefix, quota);
         new AdminSession(stage.direct.with(folder))
                 .create(new NewTopic(prefix, 4, (short) 3).configs(Map.of("carrier", "true")));
         return folder;

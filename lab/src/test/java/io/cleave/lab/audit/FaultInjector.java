@@ -281,8 +281,7 @@ final class FaultInjector {
                 yield "killed";
             }
             case 2, 3 -> {
-                victim.pause();
-                repairs.add(victim::resume);
+                pause(victim);
                 yield "paused";
             }
             case 4 -> {
@@ -335,7 +334,12 @@ final class FaultInjector {
         evidence.tell(bookie + " is restarted, and its disk is empty");
     }
 
-    private void disturb(VirtualNetwork.Disturbance fault) {
+    void pause(ServerProcess victim) {
+        victim.pause();
+        repairs.add(victim::resume);
+    }
+
+    void disturb(VirtualNetwork.Disturbance fault) {
         fault.begin().run();
         repairs.add(fault.end());
     }

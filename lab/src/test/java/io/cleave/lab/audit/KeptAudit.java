@@ -1,5 +1,8 @@
 package io.cleave.lab.audit;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.cleave.client.ClientOptions;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.server.admin.api.RetentionView;
@@ -24,6 +27,7 @@ import org.apache.kafka.common.TopicPartition;
 public final class KeptAudit {
     private static final Pattern LOSS = Pattern.compile(
             "the topic ([-\\w ]+) can't be rewritten: it has lost its records at the offsets \\d+ to (\\d+)");
+    private static final Pattern LOGGED_LOSS = Pattern.compile("(\\d+) to (\\d+)|others before (\\d+)");
 
     private final Stage stage;
     private final Evidence evidence;
@@ -64,6 +68,31 @@ public final class KeptAudit {
         injector.playOnceServing(injector::restartAll);
         injector.awaitWhole();
         checkCompaction(writers.partitions, readers.readEverything(stage.direct));
+        writers.partitions.forEach(this::checkThatLossesWereLogged);
+    }
+
+    private void checkThatLossesWereLogged(KeptPartition partition) {
+        List<Long> lost = partition.lostToARestore();
+        if (lost.isEmpty()) {
+            return;
+        }
+        String label = PartitionRef.label(partition.name.topic(), partition.name.partition());
+        RangeSet<Long> logged = TreeRangeSet.create();
+        stage.cluster.nodes().stream()
+                .flatMap(node -> node.folder().logged("the kept topic " + label + " has lost").stream())
+                .flatMap(line -> LOGGED_LOSS.matcher(line).results())
+                .forEach(run -> logged.add(
+                        run.group(1) == null
+                                ? Range.lessThan(Long.valueOf(run.group(3)))
+                                : Range.closed(Long.valueOf(run.group(1)), Long.valueOf(run.group(2)))));
+        List<Long> silent =
+                lost.stream().filter(offset -> !logged.contains(offset)).toList();
+        evidence.tell(
+                "%s lost %d records to a restore, and its owners logged %s".formatted(label, lost.size(), logged));
+        if (!silent.isEmpty()) {
+            evidence.complain(
+                    "lost without a word: %d records of %s, from %d on".formatted(silent.size(), label, silent.get(0)));
+        }
     }
 
     /** No checked record is written after the backup, so none may be lost. */
@@ -75,7 +104,7 @@ public final class KeptAudit {
         });
     }
 
-    /** Topics that aren't compacted go on without what is lost. The others may lose only what the status has an operator delete. */
+    /** Topics that aren't compacted go on without what their owners log as lost. The others may lose only what the status has an operator delete. */
     private void restoreWithLosses() throws Exception {
         writers.allowLossesWhereNotCompacted();
         stage.restores.loseTheStoreAfter(() -> Workers.rest(Stage.RETENTION.toMillis() * 2 / 3));

@@ -6,6 +6,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,8 @@ final class KeptPartition {
     private final Duration compactionLag;
     private final List<Written> written = new ArrayList<>();
     private final Map<String, Integer> newest = new HashMap<>();
+    private final Set<Long> lostToARestore = new TreeSet<>();
+    private long restoredAt;
     private long acknowledged;
     private long mayStartAt;
     private long mustStartAt;
@@ -62,7 +66,16 @@ final class KeptPartition {
     }
 
     synchronized boolean mayStartAt(long offset) {
-        return offset <= mayStartAt;
+        return offset <= Math.max(mayStartAt, restoredAt);
+    }
+
+    synchronized void mayLoseToARestore() {
+        restoredAt = acknowledged;
+    }
+
+    /** The offsets that a reader missed, and that only a restore can excuse. */
+    synchronized List<Long> lostToARestore() {
+        return List.copyOf(lostToARestore);
     }
 
     synchronized void mustHideBelow(long offset) {
@@ -133,6 +146,10 @@ final class KeptPartition {
                 } else {
                     continue;
                 }
+                if (offset < restoredAt) {
+                    lostToARestore.add(offset);
+                    continue;
+                }
                 found.putIfAbsent(
                         breach,
                         "%s at %d, %.1f s old, in the gap from %d to %d"
@@ -145,7 +162,7 @@ final class KeptPartition {
                 int offset = newest.getOrDefault(key, 0);
                 if (last.offset() < offset
                         && offset < end
-                        && offset >= mayStartAt
+                        && offset >= Math.max(mayStartAt, restoredAt)
                         && !last.content().isTombstone()
                         && written.get(offset).content().isTombstone()) {
                     found.putIfAbsent("deleted key returned", last + " came without its tombstone at " + offset);

@@ -18,14 +18,11 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigResource;
 
 /** Creates topics of every kind that outlives the cluster's retention, and keeps writing, trimming and editing them. */
 final class KeptWriters {
@@ -99,7 +96,7 @@ final class KeptWriters {
 
     void allowLossesWhereNotCompacted() {
         Stream.concat(stillOrdinary.stream(), partitions.stream().filter(each -> !each.compacted))
-                .forEach(each -> each.mayLoseBelow(each.acknowledged()));
+                .forEach(KeptPartition::mayLoseToARestore);
     }
 
     /** Runs it once everything that was sent is acknowledged, and changes nothing meanwhile. */
@@ -125,7 +122,7 @@ final class KeptWriters {
                 holding(changing, () -> writer.write(partition, 5));
                 Workers.rest(retention.toMillis() / 4);
             }
-            holding(changing, () -> writer.edit(partition.name.topic(), settings));
+            holding(changing, () -> writer.admin.edit(partition.name.topic(), settings));
             if (System.nanoTime() - began >= retention.toNanos()) {
                 partition.mayLoseBelow(writer.admin.startOf(partition.name));
             }
@@ -227,16 +224,6 @@ final class KeptWriters {
             admin.change(each -> each.deleteRecords(Map.of(partition.name, RecordsToDelete.beforeOffset(offset)))
                     .all());
             partition.mustHideBelow(offset);
-        }
-
-        void edit(String topic, Map<String, String> settings) throws ExecutionException, InterruptedException {
-            List<AlterConfigOp> edits = settings.entrySet().stream()
-                    .map(each -> new AlterConfigOp(
-                            new ConfigEntry(each.getKey(), each.getValue()), AlterConfigOp.OpType.SET))
-                    .toList();
-            admin.change(each -> each.incrementalAlterConfigs(
-                            Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), edits))
-                    .all());
         }
     }
 }

@@ -1,5 +1,9 @@
 package io.cleave.lab.audit;
 
+import io.cleave.core.access.Quota;
+import io.cleave.core.access.Right;
+import io.cleave.core.access.Scope;
+import io.cleave.core.ring.Address;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.GatewayProcess;
 import io.cleave.lab.cluster.LocalCluster;
@@ -9,9 +13,15 @@ import io.cleave.lab.net.VirtualNetwork;
 import io.cleave.lab.os.Folders;
 import io.cleave.lab.os.Programs;
 import io.cleave.lab.os.Threads;
+import io.cleave.server.admin.api.QuotaView;
 import io.cleave.server.admin.api.RetentionOrder;
+import io.cleave.server.admin.api.ScopeView;
 import io.cleave.server.admin.api.SplitView;
+import io.cleave.server.admin.api.TokenOrder;
 import io.cleave.server.config.Setting;
+import io.cleave.server.security.KeyFolder;
+import io.cleave.server.security.TokenFiles;
+import io.cleave.server.security.Tokens;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,11 +37,13 @@ import java.util.SplittableRandom;
  * An audit adds its clients and rules. lab/episodes.sh lists the episodes.
  *
  * <p>Arguments: a folder for the logs, a seed, the seconds of faults, and the episodes to play in turn, with commas between.
- * Every third seed has slow gossip.
+ * Every third seed has slow gossip. Seeds from 100 up have three zones and the default lease, and their slow gossip takes 6 s.
  */
 final class Stage {
     /** So short that kept records are rewritten all the time. */
     static final Duration RETENTION = Duration.ofSeconds(10);
+
+    private static final long FIRST_SEED_WITH_ZONES = 100;
 
     interface Play {
         void on(Stage stage) throws Exception;
@@ -42,6 +54,7 @@ final class Stage {
     final Path keys;
     final long seed;
     final Random random;
+    final VirtualNetwork network;
     final LocalCluster cluster;
     final StockClients direct;
     final StockClients gateway;
@@ -63,7 +76,7 @@ final class Stage {
         this.turns = turns;
         random = new Random(new SplittableRandom(seed).nextLong());
         keys = Folders.create(folder).resolve("keys");
-        VirtualNetwork network = new VirtualNetwork(seed);
+        network = new VirtualNetwork(seed);
         cluster = LocalCluster.start(folder, spec(keys, seed), network);
         direct = new StockClients(cluster.bootstrapServers(), keys, evidence, seed);
         gateway = new StockClients(cluster.startGateway().address().toString(), keys, evidence, seed);
@@ -96,15 +109,18 @@ final class Stage {
     }
 
     private static ClusterSpec spec(Path keys, long seed) {
-        return ClusterSpec.ofNodes(5)
+        boolean zoned = seed >= FIRST_SEED_WITH_ZONES;
+        String slowGossip = zoned ? "6s" : "400ms";
+        return ClusterSpec.ofNodes(zoned ? 6 : 5)
+                .withZones(zoned ? 3 : 0)
                 .withMachines(9)
-                .withCoordinators(2)
+                .withCoordinators(zoned ? 3 : 2)
                 .withPartitions(5)
                 .with(Setting.RETENTION, RETENTION.toSeconds() + "s")
                 .with(Setting.REPAIR_DELAY, "3s")
-                .with(Setting.LEASE, "3s")
+                .with(Setting.LEASE, zoned ? "5s" : "3s")
                 .with(Setting.GRACE, "3s")
-                .with(Setting.GOSSIP_DELAY, seed % 3 == 0 ? "400ms" : "0s")
+                .with(Setting.GOSSIP_DELAY, seed % 3 == 0 ? slowGossip : "0s")
                 .securedBy(keys);
     }
 
@@ -116,7 +132,7 @@ final class Stage {
         add(name, () -> injector.playOnceServing(fault));
     }
 
-    private void addCommonEpisodes() {
+    private void addCommonEpisodes() throws IOException {
         FileCorrupter corrupter = new FileCorrupter(cluster, injector, evidence, random);
         add("calm", () -> Workers.rest(RETENTION.toMillis()));
         add("faults", injector::episode);
@@ -145,6 +161,22 @@ final class Stage {
         addFault("shed", volumes::shedCopies);
         addFault("grow", () -> operator.standBackFor(this::strikeTheRebalancer));
         addFault("hang", this::hangADisk);
+        addFault("power", new PowerLoss(this)::play);
+        ScaleFaults scale = new ScaleFaults(this);
+        addFault("stall", scale::stallTheLeaseHolder);
+        addFault("rings", scale::changeTheRingOften);
+        addFault("split-restart", scale::restartEverything);
+        ZoneFaults zones = new ZoneFaults(this);
+        addFault("zone", zones::loseOne);
+        addFault("two-zones", zones::loseTwo);
+        if (turns.contains("hold")) {
+            HeldRequests requests = new HeldRequests(evidence, random);
+            requests.divert(cluster.gateways().get(0).address());
+            for (Address node : cluster.kafkaAddresses()) {
+                requests.divert(node);
+            }
+            addFault("hold", () -> requests.holdSomeFor(Duration.ofSeconds(40)));
+        }
     }
 
     /** Returns once the last faults are undone, and the {@link #workers} have finished. */
@@ -165,6 +197,16 @@ final class Stage {
         }
         evidence.tell("no more faults");
         workers.finish();
+    }
+
+    /** Returns the folder with its clients' settings. */
+    Path addTenant(String prefix, Quota quota) {
+        Path own = Folders.create(folder.resolve(prefix + "keys"));
+        String secret = new TokenFiles(own, "client").create(Right.CLIENT, new KeyFolder(keys).authority());
+        cluster.admin()
+                .addToken(new TokenOrder(
+                        prefix, null, Tokens.digest(secret), ScopeView.of(Scope.under(prefix)), QuotaView.of(quota)));
+        return own;
     }
 
     void setRetention(Duration age) {

@@ -4,18 +4,23 @@ import static io.cleave.lab.audit.TransactionHistory.COMPACTED;
 import static io.cleave.lab.audit.TransactionHistory.FADING;
 import static io.cleave.lab.audit.TransactionHistory.WHOLE;
 
+import io.cleave.core.access.Quota;
 import io.cleave.lab.audit.TransactionHistory.Reading;
 import io.cleave.lab.audit.TransactionWriter.Kind;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 
 /**
  * Records transactions of Java's client and librdkafka, directly and through a gateway, and looks for lost, torn and
@@ -63,16 +68,21 @@ public final class TransactionAudit {
         }
         FeedCheck.declare(stage, FAMILY);
         readers.startOwnClient(watchers);
-        startClients("direct", stage.direct);
-        startClients("gateway", stage.gateway);
+        Path tenant = stage.addTenant(FAMILY, new Quota(60_000, Quota.UNLIMITED, Quota.UNLIMITED));
+        Path stranger = stage.addTenant("stranger-", Quota.NONE);
+        startClients("direct", stage.direct, tenant, stranger);
+        startClients("gateway", stage.gateway, tenant, stranger);
         TopicPartition trimmed = new TopicPartition(FADING, 0);
         stage.workers.repeat("trimmer", 4000, () -> {
             var below =
                     RecordsToDelete.beforeOffset(Math.max(0, readers.stableEndOf(trimmed) - stage.random.nextInt(50)));
             admin.change(each -> each.deleteRecords(Map.of(trimmed, below)).all());
         });
+        ExactCopiers copiers = new ExactCopiers(stage);
+        copiers.start(admin);
         stage.playEpisodes(Stage.RETENTION);
         watchers.finish();
+        copiers.finish();
 
         stage.injector.playOnceServing(stage.injector::restartAll);
         readers.readBack();
@@ -80,18 +90,33 @@ public final class TransactionAudit {
         summarise();
     }
 
-    private void startClients(String name, StockClients way) throws IOException {
+    private void startClients(String name, StockClients way, Path tenant, Path stranger) throws IOException {
         readers.start(watchers, name, way);
+        List<String> ids = new ArrayList<>();
         for (int i = 0; i < 6; i++) {
             boolean isJava = i % 2 == 0;
             boolean dawdles = i >= 4;
             Kind kind = new Kind(
-                    "%s-%s-%s%d".formatted(isJava ? "java" : "rdkafka", name, dawdles ? "slow" : "", i),
-                    way,
+                    FAMILY + "%s-%s-%s%d".formatted(isJava ? "java" : "rdkafka", name, dawdles ? "slow" : "", i),
+                    i < 2 ? way : way.with(tenant),
                     isJava,
                     dawdles);
             TransactionWriter writer = new TransactionWriter(stage, kind, history);
             stage.workers.repeat(kind.name(), dawdles ? 10_000 : 5, writer::transact, writer::finish);
+            ids.add(kind.name());
+        }
+        AdminSession trespasser = new AdminSession(way.with(stranger));
+        stage.workers.repeat("stranger-" + name, 500, () -> tryToFence(trespasser, Workers.any(ids, stage.random)));
+    }
+
+    private void tryToFence(AdminSession stranger, String id) throws ExecutionException, InterruptedException {
+        try {
+            stranger.change(admin -> admin.fenceProducers(List.of(id)).all());
+            stage.evidence.complain("scope ignored: another tenant has fenced " + id);
+        } catch (ExecutionException e) {
+            if (!(e.getCause() instanceof TransactionalIdAuthorizationException)) {
+                throw e;
+            }
         }
     }
 

@@ -112,7 +112,7 @@ final class TransactionReaders {
         });
     }
 
-    private static String header(ConsumerRecord<?, ?> record, String key) {
+    static String header(ConsumerRecord<?, ?> record, String key) {
         return new String(record.headers().lastHeader(key).value(), StandardCharsets.US_ASCII);
     }
 

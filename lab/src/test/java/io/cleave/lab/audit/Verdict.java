@@ -1,6 +1,7 @@
 package io.cleave.lab.audit;
 
 import io.cleave.lab.audit.Evidence.Fate;
+import io.cleave.server.admin.api.NodeView;
 import io.cleave.server.admin.api.SplitView;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -59,6 +60,7 @@ final class Verdict {
                                 ? "expiries"
                                 : step.reader().replaceAll("-\\d+", "")));
         System.out.println("changes: " + count(splits.values(), split -> split.kind() + " " + split.phase()));
+        System.out.println("looks, by how many rings the nodes were using: " + count(evidence.looks, Verdict::ringsIn));
         System.out.println("lists: " + count(evidence.lists, lister -> lister));
         System.out.printf(
                 "%d ends, %d deletions, %d commits, %d fences%n",
@@ -66,6 +68,14 @@ final class Verdict {
                 evidence.deleted.size(),
                 evidence.commits.size(),
                 count(evidence.commits, commit -> Long.toString(commit.fence())).size());
+    }
+
+    private static String ringsIn(Evidence.Look look) {
+        return Long.toString(look.status().nodes().stream()
+                .filter(node -> node.live() && node.ringVersion() > 0 && node.silentMs() >= 0 && node.silentMs() < 500)
+                .mapToLong(NodeView::ringVersion)
+                .distinct()
+                .count());
     }
 
     static <T> Map<String, Long> count(Collection<T> things, Function<T, String> kind) {
