@@ -52,10 +52,8 @@ final class ExactCopiers {
                 .toList();
         try (Contents original = new Contents(SOURCES);
                 Contents copy = new Contents(copies)) {
-            Threads.await(
-                    Duration.ofSeconds(120),
-                    Duration.ZERO,
-                    () -> !original.poll() && !copy.poll() && copy.count >= original.count);
+            Threads.await(Duration.ofSeconds(60), Duration.ZERO, () -> !original.poll());
+            Threads.await(Duration.ofSeconds(60), Duration.ZERO, () -> !copy.poll() && copy.count >= original.count);
             members.finish();
             Threads.await(Duration.ofSeconds(10), Duration.ZERO, () -> !copy.poll());
             stage.evidence.tell("the group copied %d of %d records, in %d commits and with %d errors"
