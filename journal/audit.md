@@ -599,7 +599,7 @@ each with 450,000 to 560,000 events and 26 to 31 faults, and all kept the promis
 Two more runs with only held connections both showed [a known issue](bugs/late-request-without-a-trace.md): an edit that was never answered or repeated undid a later one.
 The checker noticed all of the 15 spoilt records that were tried. It left out requests by topic id, security and BookKeeper.
 
-A third tester recorded two histories at 4496afb5, which has the round's last fix. The first failed one check: one of 770 statuses went back, at a replaced lease holder. That is allowed if the status says that its table
+A third tester recorded two histories at 4496afb5, which has the last of those fixes. The first failed one check: one of 770 statuses went back, at a replaced lease holder. That is allowed if the status says that its table
 may be old, but the record lacked that flag, so it wasn't proved. In 38 further cuts, all 22 statuses that went back had it. The second history, of 648,126 events, recorded the flag and excused such statuses, and passed.
 Nobody else has checked that change to the checker.
 

@@ -124,6 +124,6 @@ load machine of the 29, where some 140 and 220 appends to quiet topics waited ov
 eviction, a collection or a ledger roll would have shown on all 29, and a lost SYN holds up only the few appends of one new
 connection. That leaves the path between that machine and some of the servers.
 
-This round had one like it, of 0.7 s. It hit the nodes of one machine, from 11 load machines, on first attempts that were
+The later runs had one like it, of 0.7 s. It hit the nodes of one machine, from 11 load machines, on first attempts that were
 sent at once. That machine counted 88 TCP timeouts in that second, and no stall of its cores or disk. So we put both down to
 the tunnels, without proof for the earlier ones, and changed nothing.

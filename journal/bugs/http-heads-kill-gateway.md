@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** the developer who went through the remaining requests for issue 35, by reading and then with real processes.
+**Found by** a review of the bounds on the remaining requests, by reading and then with real processes.
 
 **How it showed.** 500 connections without a token each sent 4,000 empty headers, and a gateway with 256 MB ran out of heap. Bodies in pieces of one byte, each padded
 to 4 KB, took it to 1.5 GB outside the heap. Reading showed three more: unread responses were bounded only by their number, a viewer could fill the queue for workers so that an operator was refused,

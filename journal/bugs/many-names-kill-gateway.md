@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** the developer who went through the requests for issue 35, with real processes.
+**Found by** a review of the bounds on requests, with real processes.
 
 **How it showed.** A `--small` gateway with 256 MB ended under eight Produce requests of 500,000 partitions without records, under 40 DeleteGroups of 131,000 groups, and under 200 DescribeConfigs of 20,000 topics.
 DeleteTopics of that size held up another tenant's queries there for 15 s.

@@ -11,7 +11,7 @@ A node added to the number of such batches. It holds a Metadata request for up t
 
 **Fix of that share.** Nodes and gateways now send librdkafka the answers to its appends ahead of a waiting Metadata request. It finds each answer's request by its id.
 `LibrdkafkaProducerTest.answersToAppendsPassAWaitingMetadataRequest…` fails without that.
-In failovers that were made to last 10 s, with the timeout at 6 s, an earlier build of this round stored 270, 515 and 0 records twice. This one stored none twice in four.
+In failovers that were made to last 10 s, with the timeout at 6 s, an earlier build stored 270, 515 and 0 records twice. This one stored none twice in four.
 
 **Why no fix is possible for the rest.** An owner can die between storing a batch and answering. Take two runs in which it does. In one, librdkafka then raises its epoch and sends those records again. In the other, they had timed out, and the application sends new records with the same
 contents and timestamps. The heir sees the same bytes in both: a first batch of a new epoch, which names nothing of the old one. Dropping it loses acknowledged records in the second run, and storing it repeats them in the first.

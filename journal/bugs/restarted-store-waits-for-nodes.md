@@ -2,7 +2,7 @@
 
 Status: a limit of the fault model.
 
-Found by the project's own reasoning, and listed as a known limit. The brief asks that a split end once there is a lease holder and a store quorum.
+Found by the project's own reasoning, and listed as a known limit. A split is meant to end once there is a lease holder and a store quorum.
 After the store has restarted or elected a leader, nothing changes until half of the nodes have checked it.
 
 **The cause.** Only the nodes can tell that a store has come back from older disks.

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** the developer who went through the remaining requests for issue 35, with real processes.
+**Found by** a review of the bounds on the remaining requests, with real processes.
 
 **How it showed.** While 500 connections showed unknown tokens, a tenant's queries waited up to 3.5 s, on a machine with five runnable threads for each core. The gateway logged an error for each attempt.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** reading, as a lead from issue 35.
+**Found by** reading, in a review of the bounds on requests.
 
 **Cause.** A node makes one list at a time, and waited without a limit for the memory of each asker's token. Pages were counted as open while they waited in the same way, and there may be only eight.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** the developer who went through the remaining requests for issue 35, with real processes.
+**Found by** a review of the bounds on the remaining requests, with real processes.
 
 **How it showed.** A tenant kept 1,600 requests open that each asked whether nine topics could grow to 1,024 partitions. The node was evicted for a second of silence, on a machine with two runnable threads for each core.
 
