@@ -55,7 +55,6 @@ The guess for Kafka had been about 25 ms. Most of its time is its brokers' backo
 
 The second run met its other limits, with a split of 0.68 s and a worst wait of 62 ms. Its worst second before the split was already 24.7 ms.
 The host withheld 35 s of CPU during that run, against 3.5 s in the other. The lab's generator, which shares its JVM with the producers' 2,000 threads, was itself 8.5 ms late at the 99th percentile.
-The launcher gives a load with thousands of connections a concurrent collector, but hadn't counted these producers', so that run had G1's pauses. It counts them now.
 
 Two more runs, of 9802c976, missed the same limit and no other. No transaction failed in either.
 

@@ -1,7 +1,6 @@
 package io.cleave.lab.traffic;
 
 import io.cleave.lab.history.Entry;
-import io.cleave.lab.history.HistoryWriter;
 import io.cleave.lab.history.LabClock;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
@@ -21,7 +21,7 @@ final class TransactionalProducer {
     final List<String> topics;
 
     private final KafkaProducer<String, Integer> producer;
-    private final HistoryWriter history;
+    private final Consumer<Entry.Transacted> history;
     private final List<Integer> committed = new ArrayList<>();
 
     /** The number of a commit that failed without an outcome, after which it has stopped. */
@@ -29,7 +29,8 @@ final class TransactionalProducer {
 
     private int next;
 
-    TransactionalProducer(String id, List<String> topics, Map<String, Object> settings, HistoryWriter history) {
+    TransactionalProducer(
+            String id, List<String> topics, Map<String, Object> settings, Consumer<Entry.Transacted> history) {
         this.id = id;
         this.topics = topics;
         this.history = history;
@@ -76,7 +77,7 @@ final class TransactionalProducer {
         } catch (KafkaException e) {
             fate = abort(number);
         }
-        history.add(new Entry.Transacted(fate, dueAt, LabClock.now()));
+        history.accept(new Entry.Transacted(fate, dueAt, LabClock.now()));
     }
 
     private Entry.Fate abort(int number) {
