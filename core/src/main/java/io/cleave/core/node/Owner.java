@@ -235,7 +235,9 @@ public final class Owner implements Logs.Listener {
         }
         long began = environment.clock().nanos();
         if (began >= surveyAtNanos) {
-            if (surveyors.element().step(2 * settings.chunkTopics(), environment.network())) {
+            LoadSurveyor surveyor = surveyors.element();
+            int stretches = surveyor.stretchesAt(began, surveyAtNanos);
+            if (surveyor.step(stretches * 2 * settings.chunkTopics(), environment.network())) {
                 surveyors.remove();
             }
             long now = environment.clock().nanos();

@@ -18,11 +18,14 @@ import org.jspecify.annotations.Nullable;
 public final class LoadSurveyor {
     private static final int SLICES = 1024;
     private static final int BUSIEST_KEPT = 10;
+    private static final long NANOS_PER_MISSED_STRETCH = 1_000_000;
+    private static final int MAX_STRETCHES_AT_ONCE = 8;
 
     private final Address asker;
     private final Control.Survey survey;
     private final ItemMap topics;
     private final LoadSample sample;
+    private final long askedAtNanos;
     private final double sampledSeconds;
     private final long topicsPerSlice;
     private final double busyPerSecond;
@@ -41,6 +44,7 @@ public final class LoadSurveyor {
         this.survey = survey;
         topics = state.topics;
         sample = state.sample;
+        askedAtNanos = nowNanos;
         long sampledSinceNanos =
                 Math.max(state.tenures.adoptedAtNanos(survey.range().first()), nowNanos - LoadSample.WINDOW_NANOS);
         sampledSeconds = Math.max(1, (nowNanos - sampledSinceNanos) / 1e9);
@@ -52,6 +56,12 @@ public final class LoadSurveyor {
 
     public long id() {
         return survey.id();
+    }
+
+    /** An overloaded thread comes round seldom, and the split that would relieve it is waiting, so a late step makes up for that. */
+    public int stretchesAt(long nowNanos, long dueAtNanos) {
+        long missed = (nowNanos - Math.max(askedAtNanos, dueAtNanos)) / NANOS_PER_MISSED_STRETCH;
+        return (int) Math.min(MAX_STRETCHES_AT_ONCE, 1 + missed);
     }
 
     /** Returns whether it has finished and answered. */
