@@ -45,6 +45,7 @@ public final class Replay {
     private record Adoption(long partition, long epoch) {}
 
     final ReplayLimit limit;
+    final ReadWindow window = new ReadWindow();
     private final long logId;
     private final HashRanges wanted;
     private final ItemMap topics = new ItemMap();

@@ -100,6 +100,7 @@ public final class ReplayCache {
     public void fetch(Incarnation evicted, HashRange range) {
         Archive archive = wanted(evicted);
         archive.closing = true;
+        archive.replay.window.hurry();
         if (!archive.reading && (!archive.replay.covers(range) || archive.isWorthRepeatingFor(range))) {
             archive.restartWith(incoming.get());
         }
@@ -148,6 +149,10 @@ public final class ReplayCache {
     /** Fences nothing, so the writer may be alive and well. */
     public void readAhead(Incarnation writer, List<HashRange> ranges) {
         Archive archive = idleArchive(writer, ranges);
+        Archive idleOrNot = archives.get(writer);
+        if (idleOrNot != null) {
+            idleOrNot.replay.window.hurry();
+        }
         if (archive != null) {
             read(writer, archive, false, reportOf(writer, archive));
         }
@@ -157,6 +162,7 @@ public final class ReplayCache {
     boolean keepUp(Incarnation writer, List<HashRange> ranges, Runnable whenRead) {
         Archive archive = idleArchive(writer, ranges);
         if (archive != null) {
+            archive.replay.window.followerReads();
             read(writer, archive, false, whenRead);
         }
         return archive != null;

@@ -10,9 +10,6 @@ import java.util.concurrent.Executor;
 
 /** Feeds a log's entries to a {@link Replay}, off the node's thread. */
 record Replayer(LogReader logs, Executor background) {
-    /** Enough to keep several bookies at work, and to spend few round trips on a quiet log's many small entries. */
-    private static final int READS_AT_ONCE = 128;
-
     /** About what the busiest log writes between two reads of its follower. */
     private static final int MAX_FRESH_ENTRIES = 256;
 
@@ -77,7 +74,7 @@ record Replayer(LogReader logs, Executor background) {
 
     /** {@code reads} are of the entries from {@code from} on. */
     private void readMore(Replay replay, Deque<CompletableFuture<byte[]>> reads, long from, long end) {
-        while (reads.size() < READS_AT_ONCE && from + reads.size() < end) {
+        while (reads.size() < replay.window.reads() && from + reads.size() < end) {
             reads.add(logs.readEntry(replay.logId(), from + reads.size()));
         }
     }

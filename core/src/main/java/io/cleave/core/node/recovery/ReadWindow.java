@@ -1,0 +1,31 @@
+package io.cleave.core.node.recovery;
+
+/**
+ * How many entries a {@link Replay} reads at once. A new follower starts with few, since nobody waits for it and it shares the
+ * disks with a hot log's appends. The node's thread changes it, also in the middle of a read. See journal/worst-second.md.
+ */
+final class ReadWindow {
+    /** Enough to keep several bookies at work, and to spend few round trips on a quiet log's many small entries. */
+    static final int WIDEST = 128;
+
+    static final int NARROWEST = 2;
+
+    private volatile int reads = WIDEST;
+    private int followersReads = NARROWEST;
+
+    int reads() {
+        return reads;
+    }
+
+    /** Each such read may be twice as fast as the last, so a follower catches up with any writer that an heir could. */
+    void followerReads() {
+        reads = followersReads;
+        followersReads = Math.min(WIDEST, 2 * followersReads);
+    }
+
+    /** The writer is suspected or evicted, so appends may soon wait for this replay. */
+    void hurry() {
+        followersReads = WIDEST;
+        reads = WIDEST;
+    }
+}
