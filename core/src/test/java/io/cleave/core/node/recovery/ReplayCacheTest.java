@@ -20,19 +20,29 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplayCacheTest implements Clock, Logs, WholeEntries {
     private static final Incarnation WRITER = new Incarnation(0, 1);
     private static final int TOPICS = 50;
 
     private final List<byte[]> entries = new ArrayList<>();
+    private final List<CompletableFuture<byte[]>> unanswered = new ArrayList<>();
     private Duration now = Duration.ZERO;
     private int readsLeft;
+    private boolean disksAreSlow;
 
-    @Test
     @SuppressWarnings("NullAway") // Nothing here is sent or watched.
-    void aReplayGoesOnFromWhereAReadFailed() {
+    private final ReplayCache cache = new ReplayCache(
+            new NodeEnvironment(null, this, this, new Random(1), Runnable::run, Runnable::run, null, event -> {}),
+            () -> List.of(HashRange.ALL),
+            writer -> Long.MAX_VALUE);
+
+    @BeforeEach
+    void writeTheLog() {
         OwnLog log = ListWriter.log(WRITER.logId(), entries);
         for (int topic = 0; topic < TOPICS; topic++) {
             ItemCodec.write(
@@ -40,11 +50,10 @@ class ReplayCacheTest implements Clock, Logs, WholeEntries {
             log.end();
             log.flushEntry();
         }
-        ReplayCache cache = new ReplayCache(
-                new NodeEnvironment(null, this, this, new Random(1), Runnable::run, Runnable::run, null, event -> {}),
-                () -> List.of(HashRange.ALL),
-                writer -> Long.MAX_VALUE);
+    }
 
+    @Test
+    void aReplayGoesOnFromWhereAReadFailed() {
         Replay whole = null;
         for (int attempt = 0; attempt < 10 && whole == null; attempt++) {
             readsLeft = 10;
@@ -56,8 +65,30 @@ class ReplayCacheTest implements Clock, Logs, WholeEntries {
         assertThat(whole.topicCount()).isEqualTo(TOPICS);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewFollowerReadsGentlyUntilItsWriterIsInTrouble(boolean evicted) {
+        disksAreSlow = true;
+        readsLeft = 1;
+        cache.keepUp(WRITER, List.of(HashRange.ALL), () -> {});
+        assertThat(unanswered).hasSize(ReadWindow.NARROWEST);
+
+        if (evicted) {
+            cache.fetch(WRITER, HashRange.ALL);
+        } else {
+            cache.readAhead(WRITER, List.of(HashRange.ALL));
+        }
+        unanswered.remove(0).complete(entries.get(0));
+        assertThat(unanswered).hasSize(entries.size() - 1);
+    }
+
     @Override
     public CompletableFuture<byte[]> readEntry(long logId, long entry) {
+        if (disksAreSlow && readsLeft == 0) {
+            CompletableFuture<byte[]> read = new CompletableFuture<>();
+            unanswered.add(read);
+            return read;
+        }
         return readsLeft-- > 0
                 ? CompletableFuture.completedFuture(entries.get((int) entry))
                 : CompletableFuture.failedFuture(new IOException("no copy came in time"));
