@@ -33,15 +33,17 @@ final class ZoneFaults {
         deck.draw().run();
     }
 
-    /** The first to return lacks what was written while it was away. */
+    /** The first to return lacks what was written while it was away. Had it restarted, it would wait for the second. */
     void loseTwo() {
         List<List<ServerProcess>> zones = zonesOnceOneCanBeLost();
-        kill(zones.get(0));
+        stage.evidence.tell("the zone of %s is paused".formatted(zones.get(0)));
+        zones.get(0).forEach(injector::pause);
         serveForAWhile();
-        kill(zones.get(1));
+        stage.evidence.tell("the zone of %s is killed".formatted(zones.get(1)));
+        zones.get(1).forEach(ServerProcess::kill);
         Workers.rest(stage.random.nextInt(4000));
         stage.evidence.tell("  the first zone returns");
-        zones.get(0).forEach(ServerProcess::start);
+        zones.get(0).forEach(ServerProcess::resume);
         serveForAWhile();
     }
 
@@ -55,11 +57,6 @@ final class ZoneFaults {
     private void cutOff(List<ServerProcess> zone) {
         Party rest = Party.of(stage.cluster.processes()).without(Party.of(zone));
         injector.disturb(stage.network.cut(Party.of(zone), rest, stage.random.nextBoolean()));
-    }
-
-    private void kill(List<ServerProcess> zone) {
-        stage.evidence.tell("the zone of %s is killed".formatted(zone));
-        zone.forEach(ServerProcess::kill);
     }
 
     private static void spoil(List<ServerProcess> zone, Consumer<ServerProcess> damage) {
