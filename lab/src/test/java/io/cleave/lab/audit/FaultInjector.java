@@ -416,8 +416,16 @@ final class FaultInjector {
                 return false;
             }
         })) {
-            throw new IllegalStateException(
-                    "waited in vain until " + what + ": " + admin.status().problems());
+            throw new IllegalStateException("waited in vain until " + what + ": " + problems());
+        }
+    }
+
+    /** An {@link AdminException} would only cut the episode short. */
+    private String problems() {
+        try {
+            return admin.status().problems().toString();
+        } catch (AdminException e) {
+            return e.toString();
         }
     }
 
