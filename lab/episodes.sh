@@ -14,6 +14,7 @@
 #   reclaim       the retention is 10 minutes, and so much is overwritten that the cluster reclaims early
 #   late-restore  a backup that is older than the reclaim age is restored; play it after reclaim
 #   lossy-restore so is one from before the last rewrites, and the status's advice is followed
+#   grown-restore as that, but a node that was added since stays stopped until the status asks for it
 #   keys          a topic gets more keys than fit into memory with CLEAVE_NODE_OPTS=-Xmx512m
 # It takes two minutes more than SECONDS, and wants about four cores. See journal/audit.md.
 set -euo pipefail

@@ -9,9 +9,18 @@ Instead their reads kept failing, no round of expiry ended, and the status said 
 
 **Cause.** A rewrite passed over an entry only if its chain said that it had expired, or if its disks had been given up. A restored chain still lists the ledger, and can't drop it until that very rewrite is done.
 
-**Fix.** A read now fails for good if the ledger began before the restore and every node says that it lacks the entry. No node that isn't drained may be away, and no holder may have another disk.
+**Fix.** A read now fails for good if the ledger began before the restore, every node that may hold it says that it lacks the entry, and no holder has another disk.
 Rewrites and feeds take that as a loss. A replay doesn't, since it would empty whole topics, so that still takes `cleave node accept-loss`.
 
-**What is left.** A ledger whose three copies all moved to nodes that were added after the backup is written off if none of those is running. The engine for stock BookKeeper wasn't changed or tried.
+**The first fix could lose records.** It asked only the nodes of the restored table, so a ledger that had moved to nodes added since was written off if none of those had joined yet. Three more decisions had that flaw:
+a read after `cleave node accept-loss` asked only running nodes, an open ledger was closed without the added ones, and it was closed at the end of a lagging copy if the two whole ones had been given away.
 
-**Test.** `ReclaimedLedgerTest`, `LostRecordsTest`, and the command above, which failed before.
+Now each process records the nodes that it knows in `last-settings`, and keeps those that haven't joined since the restore. Before anything is given up, `UnheardNodes` asks each bookie whom it remembers.
+A node gives a copy only to one that it knows, so that reaches every holder. Carrying the lost members into the epoch's first commit was considered, but a witness that starts late would then go unheard.
+
+**On stock BookKeeper** the original bug was still there. Its metadata isn't restored and says where every ledger is, so the second can't happen. A ledger from before the restore
+that it doesn't list now counts as reclaimed, once the instance id has shown that it is the right BookKeeper.
+
+**What can't be decided.** If every node that knew the holders has lost its disk, nothing tells such a ledger from an expired one. The restore says so beforehand.
+
+**Test.** `ReclaimedLedgerTest`, `OlderChainTest`, `SettingsFileTest`, `BookKeeperLogsTest`, `LostRecordsTest`, and the command above, which failed before.

@@ -12,7 +12,8 @@ final class RestoreForecast {
     private RestoreForecast() {}
 
     static String of(Snapshot backedUp, Instant taken, Instant now) {
-        return "This backup is %s old. What was acknowledged after %s may be lost.%s"
+        return ("This backup is %s old. What was acknowledged after %s may be lost.%s Start the nodes that were added since, too:"
+                        + " older records may have moved there, and a stopped one is waited for only if another node's disk remembers it.")
                 .formatted(
                         Units.duration(Duration.between(taken, now).abs()), taken, ofOlderRecords(new Table(backedUp)));
     }

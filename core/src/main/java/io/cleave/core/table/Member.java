@@ -17,6 +17,11 @@ public record Member(
         return info.id();
     }
 
+    /** Drained and switched off, perhaps for good. */
+    public boolean isRetired() {
+        return draining && !live;
+    }
+
     public Member evicted() {
         return new Member(info, run, incarnation, false, draining, lossAcceptedAt);
     }

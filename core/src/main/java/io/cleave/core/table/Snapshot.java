@@ -40,13 +40,21 @@ public record Snapshot(
         FormerRanges formerRanges,
         Rounds rounds) {
     public Snapshot withTokens(List<Token> others) {
+        return with(members, others);
+    }
+
+    public Snapshot withMembers(List<Member> others) {
+        return with(others, tokens);
+    }
+
+    private Snapshot with(List<Member> otherMembers, List<Token> otherTokens) {
         return new Snapshot(
                 clusterId,
                 logEngine,
                 version,
                 ringVersion,
                 leader,
-                members,
+                otherMembers,
                 evicted,
                 partitions,
                 splits,
@@ -56,7 +64,7 @@ public record Snapshot(
                 formatLevel,
                 retention,
                 families,
-                others,
+                otherTokens,
                 tableEpoch,
                 commitId,
                 pastOrders,

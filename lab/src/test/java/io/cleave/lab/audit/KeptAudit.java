@@ -57,6 +57,7 @@ public final class KeptAudit {
         stage.add("shed-restore", () -> restoreAfter(() -> injector.playOnceServing(stage.volumes::shedCopies)));
         stage.add("late-restore", () -> restoreAfter(this::outlastTheReclaimAge));
         stage.add("lossy-restore", () -> writers.whileStill(this::restoreWithLosses));
+        stage.add("grown-restore", () -> writers.whileStill(this::restoreWithoutAnAddedNode));
         stage.playEpisodes(Stage.RETENTION.multipliedBy(2));
 
         stage.setRetention(Stage.RETENTION);
@@ -75,10 +76,33 @@ public final class KeptAudit {
         });
     }
 
-    /** Topics that aren't compacted go on without what is lost. The others may lose only what the status has an operator delete. */
     private void restoreWithLosses() throws Exception {
         writers.allowLossesWhereNotCompacted();
         stage.restores.loseTheStoreAfter(() -> Workers.rest(Stage.RETENTION.toMillis() * 2 / 3));
+        goOnWithLosses();
+    }
+
+    private void restoreWithoutAnAddedNode() throws Exception {
+        writers.allowLossesWhereNotCompacted();
+        int added = stage.cluster.nodes().size();
+        stage.restores.loseTheStoreAfter(() -> {
+            ServerProcess node = injector.addNode();
+            Workers.rest(Stage.RETENTION.toMillis() * 2 / 3);
+            injector.await(
+                    node + " has joined",
+                    () -> !node.folder().logged("joined as").isEmpty());
+        });
+        String advice = "waiting for nodes [%d]".formatted(added);
+        injector.await(
+                "it is " + advice,
+                () -> stage.cluster.admin().status().problems().toString().contains(advice));
+        evidence.tell("  it is %s, which is started".formatted(advice));
+        stage.cluster.node(added).start();
+        goOnWithLosses();
+    }
+
+    /** Topics that aren't compacted go on without what is lost. The others may lose only what the status has an operator delete. */
+    private void goOnWithLosses() throws Exception {
         AdminSession admin = new AdminSession(stage.gateway);
         Set<TopicPartition> trimmed = new HashSet<>();
         for (int quietLooks = 0; quietLooks < 50; quietLooks++) {

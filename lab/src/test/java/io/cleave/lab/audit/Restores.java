@@ -33,20 +33,21 @@ final class Restores {
         count++;
         stopAllButTheStore();
         injector.await("a backup is complete", () -> table("backup").contains("complete"));
-        restore("--stayed-stopped");
+        restore("--stayed-stopped", cluster.nodes());
         injector.awaitWhole();
     }
 
-    /** What is acknowledged between the backup and the restore may be lost. */
+    /** What is acknowledged between the backup and the restore may be lost. Nodes that are added meanwhile stay stopped. */
     void loseTheStoreAfter(Runnable meanwhile) throws IOException {
         injector.awaitWhole();
         count++;
         table("backup");
         evidence.tell("a backup is taken");
+        List<ServerProcess> listed = List.copyOf(cluster.nodes());
         meanwhile.run();
         evidence.tell("the store is lost");
         stopAllButTheStore();
-        restore("--accept-loss");
+        restore("--accept-loss", listed);
     }
 
     private void stopAllButTheStore() {
@@ -56,13 +57,13 @@ final class Restores {
         stopping.forEach(ServerProcess::awaitExit);
     }
 
-    private void restore(String option) throws IOException {
+    private void restore(String option, List<ServerProcess> nodes) throws IOException {
         cluster.processes().forEach(process -> process.reconfigure(Map.of(Setting.STORE_ROOT, "/restored-" + count)));
         table("restore", option)
                 .lines()
                 .filter(line -> !line.contains(" INFO "))
                 .forEach(line -> evidence.tell("  " + line));
-        cluster.nodes().forEach(ServerProcess::start);
+        nodes.forEach(ServerProcess::start);
         cluster.coordinators().forEach(ServerProcess::start);
         injector.await("it serves", () -> cluster.admin().status().serving());
     }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cleave.core.log.Logs;
+import io.cleave.core.log.LostEntryException;
+import io.cleave.core.log.ReclaimedEntryException;
 import io.cleave.core.table.Retention;
 import io.cleave.server.log.bookkeeper.BookKeeperLogs;
 import io.cleave.server.log.builtin.BookieLogsTest;
@@ -151,6 +153,33 @@ class BookKeeperLogsTest {
             assertThat(exists(cluster, anothers)).isTrue();
             assertThat(cluster.newLogs().readEntry(log.id, 10).join()).isEqualTo(log.entry(10));
         }
+    }
+
+    @Test
+    void aLedgerThatWasDeletedAfterARestoredBackupIsGoneForGood() throws Exception {
+        try (StockCluster cluster = new StockCluster(folder, 3)) {
+            WrittenLog log = write(cluster, cluster.newLogs()).save(1);
+            cluster.newLogs().close(log.id).join();
+            cluster.outsider.deleteLedger(cluster.base.lastLedger(log).externalId());
+            cluster.members().rejoin(0);
+            Logs unsureOfItsUri = cluster.newLogs();
+            BookKeeperLogs owner = cluster.newLogs();
+            write(cluster, owner).save(1);
+
+            CompletableFuture<byte[]> unexplained = owner.readEntry(log.id, 0);
+            eventually().during(Duration.ofMillis(300)).until(() -> !isGivenUp(unexplained));
+            cluster.base.chainsRestoredAt(cluster.members().table().version());
+            CompletableFuture<byte[]> unsure = unsureOfItsUri.readEntry(log.id, 0);
+
+            assertThatThrownBy(() -> owner.readEntry(log.id, 0).join())
+                    .hasCauseInstanceOf(ReclaimedEntryException.class);
+            eventually().during(Duration.ofMillis(300)).until(() -> !isGivenUp(unsure));
+        }
+    }
+
+    private static boolean isGivenUp(CompletableFuture<byte[]> read) {
+        return read.handle((bytes, failure) -> LostEntryException.costsRecords(failure))
+                .getNow(false);
     }
 
     @Test

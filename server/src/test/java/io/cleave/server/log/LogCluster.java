@@ -21,6 +21,7 @@ import io.cleave.server.log.time.Scheduler;
 import io.cleave.server.net.Sockets;
 import io.cleave.server.store.StoreRecord;
 import io.cleave.server.store.StoreSession;
+import io.cleave.server.util.Disk;
 import io.netty.channel.EventLoop;
 import java.io.File;
 import java.io.IOException;
@@ -172,6 +173,13 @@ public final class LogCluster implements AutoCloseable {
                 1, tableVersion, 0, session.location(), "", "", TableMark.NONE, TableMark.NONE, List.of());
         session.trust().checked(new StoreRecord.Stored(record, session.root(), 0));
         return newChains();
+    }
+
+    void rememberTableOn(int node) throws IOException {
+        Disk.save(
+                disk(node).resolve("last-settings"),
+                Formats.SNAPSHOT,
+                members.table().snapshot());
     }
 
     public BookieLogs logsOf(int node) {

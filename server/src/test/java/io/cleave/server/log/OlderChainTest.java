@@ -111,6 +111,38 @@ class OlderChainTest {
     }
 
     @Test
+    void aLaggingCopyIsNotTheEndIfTheWholeOnesWereGivenAway() throws Exception {
+        copyToANewNode();
+        dropFromItsNodes();
+        Bookies bookies = cluster.newBookies();
+        eventually()
+                .until(() -> bookies.restore(0, ledgerId, 0, Envelope.Watermarks.NONE, log.entry(0), false)
+                        .join());
+        cluster.chainsRestoredAt(cluster.members.table().version());
+
+        assertThat(endFoundBy(heir())).isEqualTo(ENTRIES);
+    }
+
+    @Test
+    void anOpenLedgerWaitsForNodesThatOnlyAnotherRemembers() throws Exception {
+        beginASecondLedger();
+        copyToANewNode();
+        cluster.addNodes(2);
+        cluster.rememberTableOn(1);
+        dropFromItsNodes();
+        cluster.chainsRestoredAt(
+                cluster.members.forget(3).forget(4).forget(5).table().version());
+
+        BookieLogs heir = heir();
+        eventually()
+                .untilAsserted(() -> assertThatThrownBy(() -> heir.close(log.id).join())
+                        .hasMessageContaining("waiting for nodes [3, 4, 5]"));
+
+        cluster.restart(3);
+        assertThat(endFoundBy(heir)).isEqualTo(ENTRIES);
+    }
+
+    @Test
     void aQuietLogWhoseDisksAreThereDoesNotWaitForOtherNodes() throws Exception {
         beginASecondLedger();
         cluster.addNodes(1);

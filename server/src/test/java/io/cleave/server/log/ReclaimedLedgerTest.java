@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.log.ReclaimedEntryException;
 import io.cleave.server.log.builtin.read.EntryReader;
+import io.cleave.server.log.builtin.wire.Bookies;
+import io.cleave.server.log.builtin.wire.Envelope;
 import io.cleave.server.log.chain.Ledger;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,6 +13,8 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restored chain lists a ledger that its bookies have deleted since the backup. */
 class ReclaimedLedgerTest {
@@ -30,6 +34,40 @@ class ReclaimedLedgerTest {
             checkFails(read(cluster, log, Ledger.tableVersion(ledger)), IOException.class);
             cluster.members.evict(3);
             checkFails(read(cluster, log, restoredAt), IOException.class);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLedgerIsNotGivenUpWhileAnyNodeRemembersAnotherThatMayHoldIt(boolean lossAccepted, @TempDir Path folder)
+            throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = cluster.write(0).save(1);
+            cluster.newLogs().close(log.id).join();
+            long ledger = cluster.chain(log).holding(0).get(0).id();
+            cluster.addNodes(1);
+            cluster.rememberTableOn(2);
+            Bookies bookies = cluster.newBookies();
+            LogCluster.eventually()
+                    .until(() -> bookies.restore(3, ledger, 0, Envelope.Watermarks.NONE, log.entry(0), false)
+                            .join());
+            cluster.stop(3);
+            for (int node = 0; node < 3; node++) {
+                cluster.bookie(node).bookie().delete(ledger);
+            }
+            long restoredAt = cluster.members.forget(3).beginEpoch().table().version();
+            if (lossAccepted) {
+                cluster.restartEmpty(0);
+                cluster.members.acceptLoss(0);
+            }
+
+            assertThat(read(cluster, log, restoredAt))
+                    .failsWithin(Duration.ofSeconds(60))
+                    .withThrowableThat()
+                    .withCauseInstanceOf(IOException.class)
+                    .withMessageContaining("waiting for nodes [3]");
+            cluster.start(3);
+            assertThat(read(cluster, log, restoredAt).join()).isEqualTo(log.entry(0));
         }
     }
 

@@ -75,12 +75,12 @@ public final class BookKeeperLogs implements Logs, CoordinatorLogs {
         allocator = budget.newAllocator();
         chains = new ChainStore(store);
         handles = new ReadHandles(reading);
-        reader = new ChainReader(chains, handles, Loop.on(readerThread), budget, budget.newAllocator());
+        instance = new InstanceCheck(chains, writing, wrong -> onWrongCluster.accept(wrong));
+        reader = new ChainReader(chains, handles, instance, Loop.on(readerThread), budget, budget.newAllocator());
         closer = new LogCloser(chains, tables, this::recover);
         starts = new LogStarts(chains, Scheduler.SYSTEM);
         copyCounter = new CopyCounter(reading);
         everyChain = new WatchedChains(chains);
-        instance = new InstanceCheck(chains, writing, wrong -> onWrongCluster.accept(wrong));
     }
 
     /** The listener hears if the clients' BookKeeper is not the one with the cluster's ledgers. Nothing is written there. */

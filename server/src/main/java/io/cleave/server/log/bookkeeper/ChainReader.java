@@ -2,6 +2,7 @@ package io.cleave.server.log.bookkeeper;
 
 import com.google.common.base.Throwables;
 import io.cleave.core.log.Expired;
+import io.cleave.core.log.ReclaimedEntryException;
 import io.cleave.core.table.Incarnation;
 import io.cleave.server.log.bookkeeper.EntryCache.Key;
 import io.cleave.server.log.builtin.wire.LogResources;
@@ -53,6 +54,7 @@ final class ChainReader {
 
     private final ChainStore chains;
     private final ReadHandles handles;
+    private final InstanceCheck instance;
     private final Loop loop;
     private final ByteBufAllocator allocator;
     private final int maxInFlight;
@@ -63,7 +65,14 @@ final class ChainReader {
     private final Map<Long, CompletableFuture<Chain>> refreshing = new HashMap<>();
     private int inFlight;
 
-    ChainReader(ChainStore chains, ReadHandles handles, Loop loop, LogResources budget, ByteBufAllocator allocator) {
+    ChainReader(
+            ChainStore chains,
+            ReadHandles handles,
+            InstanceCheck instance,
+            Loop loop,
+            LogResources budget,
+            ByteBufAllocator allocator) {
+        this.instance = instance;
         this.chains = chains;
         this.handles = handles;
         this.loop = loop;
@@ -132,7 +141,7 @@ final class ChainReader {
                         loop);
     }
 
-    /** Only the chain can say that an entry has expired. That BookKeeper lacks it proves nothing. */
+    /** Only the chain can say that an entry has expired. That bookies lack it proves nothing. */
     private void retry(Key key, Throwable failure) {
         CompletableFuture<Chain> refresh = refreshing.computeIfAbsent(key.logId(), chains::read);
         var unused = refresh.whenCompleteAsync(
@@ -140,7 +149,9 @@ final class ChainReader {
                     refreshing.remove(key.logId(), refresh);
                     List<Waiter<?>> waiting = Objects.requireNonNull(waiters.get(key));
                     waiting.stream()
-                            .filter(waiter -> hasExpired(key) || loop.nanos() - waiter.deadlineNanos() > 0)
+                            .filter(waiter -> hasExpired(key)
+                                    || wasReclaimed(key, failure)
+                                    || loop.nanos() - waiter.deadlineNanos() > 0)
                             .forEach(waiter -> waiter.result().completeExceptionally(reason(key, failure)));
                     waiting.removeIf(waiter -> waiter.result().isDone());
                     if (waiting.isEmpty()) {
@@ -161,9 +172,7 @@ final class ChainReader {
 
     /** An open ledger may turn out to end before the entry. If it has the entry all the same, those are the right bytes. */
     private CompletableFuture<ByteBuf> fetch(Key key) {
-        Optional<Ledger> holder = chains.remembered(key.logId()).holding(key.entry()).stream()
-                .filter(ledger -> ledger.first() != Ledger.UNKNOWN)
-                .findFirst();
+        Optional<Ledger> holder = holderOf(key);
         if (holder.isEmpty()) {
             return CompletableFuture.failedFuture(new IOException("the store is away or knows of no such entry"));
         }
@@ -189,7 +198,25 @@ final class ChainReader {
         return key.entry() < chains.remembered(key.logId()).firstKept();
     }
 
+    /** BookKeeper's metadata wasn't restored, and lists a ledger wherever its copies are. But it must be the right BookKeeper. */
+    private boolean wasReclaimed(Key key, Throwable failure) {
+        return LedgerClient.isNoSuchLedger(failure)
+                && instance.hasPassed()
+                && holderOf(key)
+                        .filter(ledger -> !ledger.isOpen() && chains.isRestored(ledger.id()))
+                        .isPresent();
+    }
+
+    private Optional<Ledger> holderOf(Key key) {
+        return chains.remembered(key.logId()).holding(key.entry()).stream()
+                .filter(ledger -> ledger.first() != Ledger.UNKNOWN)
+                .findFirst();
+    }
+
     private Exception reason(Key key, Throwable failure) {
+        if (wasReclaimed(key, failure)) {
+            return new ReclaimedEntryException(key.logId(), key.entry());
+        }
         return hasExpired(key)
                 ? new Expired(key.logId(), key.entry())
                 : new IOException("can't read entry %d of log %s from BookKeeper: %s"

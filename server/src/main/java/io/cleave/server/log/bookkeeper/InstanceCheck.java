@@ -23,6 +23,10 @@ final class InstanceCheck {
         this.onMismatch = onMismatch;
     }
 
+    boolean hasPassed() {
+        return passed;
+    }
+
     /** Fails if the client's BookKeeper is another, or if it can't tell yet. */
     CompletableFuture<Void> pass() {
         if (passed) {

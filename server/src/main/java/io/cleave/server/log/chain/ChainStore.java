@@ -94,8 +94,8 @@ public final class ChainStore {
     }
 
     /** Whether it began before the store last went back, so that a history which was given up may have deleted it. */
-    public boolean isRestored(Ledger ledger) {
-        return Ledger.tableVersion(ledger.id()) < epochBeganAt.getAsLong();
+    public boolean isRestored(long ledgerId) {
+        return Ledger.tableVersion(ledgerId) < epochBeganAt.getAsLong();
     }
 
     public BorrowedChains borrowed() {

@@ -69,7 +69,7 @@ public final class Placement {
 
     private static boolean hasMachines(Table table, int count) {
         return table.members().stream()
-                        .filter(member -> !isRetired(member))
+                        .filter(member -> !member.isRetired())
                         .map(member -> member.info().machine())
                         .distinct()
                         .limit(count)
@@ -135,10 +135,6 @@ public final class Placement {
             return copiesThere * SHARING_A_ZONE_BY_CHOICE;
         }
         return zones == 2 && copiesThere == 2 ? SHARING_BY_NEED : 0;
-    }
-
-    private static boolean isRetired(Member member) {
-        return member.draining() && !member.live();
     }
 
     public static boolean sameMachine(Member one, Member other) {

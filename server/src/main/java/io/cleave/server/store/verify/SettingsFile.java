@@ -4,26 +4,31 @@ import io.cleave.core.access.Token;
 import io.cleave.core.format.Formats;
 import io.cleave.core.rollback.EpochChange;
 import io.cleave.core.rollback.LostSettings;
+import io.cleave.core.rollback.PossibleHolders;
 import io.cleave.core.table.Snapshot;
 import io.cleave.server.util.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The table in which this process last saw the retention, the gate of expiry or the tokens change, for the {@link LostSettings} of a new
- * epoch. A revocation stays in it for as long as the cluster's table lacks it. It is saved in the background. Thread-safe.
+ * epoch. A revocation stays in it for as long as the cluster's table lacks it. It is also saved when the {@link PossibleHolders}
+ * change, and keeps those that a restored table lacks. It is saved in the background. Thread-safe.
  */
 public final class SettingsFile implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SettingsFile.class);
@@ -35,6 +40,7 @@ public final class SettingsFile implements AutoCloseable {
         thread.setDaemon(true);
         return thread;
     });
+    private final AtomicReference<@Nullable Snapshot> unsaved = new AtomicReference<>();
     private @Nullable Snapshot latest;
     private volatile List<Token> lostRevocations = List.of();
 
@@ -54,6 +60,12 @@ public final class SettingsFile implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException("can't write " + file + ": " + e, e);
         }
+    }
+
+    /** As last saved. */
+    public static BitSet possibleHolders(Path folder) {
+        Snapshot remembered = load(fileIn(folder));
+        return PossibleHolders.among(remembered == null ? List.of() : remembered.members());
     }
 
     private static Path fileIn(Path folder) {
@@ -78,7 +90,8 @@ public final class SettingsFile implements AutoCloseable {
         return lostRevocations;
     }
 
-    synchronized void saw(Snapshot table) {
+    synchronized void saw(Snapshot seen, long epochBeganAt) {
+        Snapshot table = withLostMembers(seen, epochBeganAt);
         List<Token> lost = latest == null
                         || !latest.clusterId().equals(table.clusterId())
                         || latest.tokens().equals(table.tokens())
@@ -86,6 +99,12 @@ public final class SettingsFile implements AutoCloseable {
                 : LostSettings.revocationsMissingFrom(table.tokens(), latest.tokens());
         lostRevocations = lost;
         keep(lost.isEmpty() ? table : withRevoked(table, lost));
+    }
+
+    private Snapshot withLostMembers(Snapshot table, long epochBeganAt) {
+        return table.tableEpoch() == 0 || latest == null || !latest.clusterId().equals(table.clusterId())
+                ? table
+                : table.withMembers(PossibleHolders.toRemember(latest.members(), table.members(), epochBeganAt));
     }
 
     private static Snapshot withRevoked(Snapshot table, List<Token> revoked) {
@@ -100,10 +119,13 @@ public final class SettingsFile implements AutoCloseable {
                 && latest.clusterId().equals(table.clusterId())
                 && latest.retention().equals(table.retention())
                 && latest.rounds().gated() == table.rounds().gated()
-                && latest.tokens().equals(table.tokens());
+                && latest.tokens().equals(table.tokens())
+                && PossibleHolders.among(latest.members()).equals(PossibleHolders.among(table.members()));
         if (!same && !saver.isShutdown()) {
             latest = table;
-            saver.execute(() -> save(table));
+            if (unsaved.getAndSet(table) == null) {
+                saver.execute(() -> save(Objects.requireNonNull(unsaved.getAndSet(null))));
+            }
         }
     }
 
@@ -112,7 +134,7 @@ public final class SettingsFile implements AutoCloseable {
         try {
             Disk.save(file, Formats.SNAPSHOT, table);
         } catch (IOException e) {
-            LOG.warn("can't save the retention and the tokens in {}: {}", file, e.toString());
+            LOG.warn("can't save the retention, the tokens and the nodes in {}: {}", file, e.toString());
         }
     }
 

@@ -118,7 +118,7 @@ public final class StoreVerifier implements AutoCloseable {
         table = next;
         // An epoch's first table has yet to get its settings.
         if (next.version() > trust.epochBeganAt()) {
-            settings.saw(next.snapshot());
+            settings.saw(next.snapshot(), trust.epochBeganAt());
         }
         if (before.version() == 0) {
             wake.release();

@@ -1,5 +1,6 @@
 package io.cleave.server.log.builtin.bookie;
 
+import com.google.common.base.Suppliers;
 import io.cleave.core.metrics.LatencyTotal;
 import io.cleave.core.ring.Address;
 import io.cleave.server.config.Config;
@@ -10,11 +11,13 @@ import io.cleave.server.log.builtin.wire.LogResources;
 import io.cleave.server.log.builtin.wire.ReservedMemory;
 import io.cleave.server.log.time.Scheduler;
 import io.cleave.server.net.Hello;
+import io.cleave.server.store.verify.SettingsFile;
 import io.cleave.server.util.ConfigException;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** The bookie inside a node's process. It needs no store, and serves reads and recovery from the moment it starts. */
@@ -167,7 +170,12 @@ public final class BookieHost implements LocalBookie, AutoCloseable {
         EntryStore store = EntryStore.open(folder.root(), allocator, budget.unsyncedBytes());
         try {
             RecordCutter records = new RecordCutter(store, budget.checksumBytes());
-            DistrustingBookie bookie = new DistrustingBookie(store, folder.space(), records);
+            DistrustingBookie bookie = new DistrustingBookie(
+                    store,
+                    folder.space(),
+                    records,
+                    Suppliers.memoizeWithExpiration(
+                            () -> SettingsFile.possibleHolders(config.dataDir()), 1, TimeUnit.SECONDS));
             FreshEntries fresh = new FreshEntries(allocator, budget.windowBytes(), System::nanoTime);
             BookiePort server = new BookiePort(
                     config.address(Setting.BOOKIE_PORT),

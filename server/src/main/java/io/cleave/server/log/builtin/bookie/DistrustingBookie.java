@@ -10,11 +10,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.proto.BookieProtocol;
 import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
@@ -29,6 +31,7 @@ public final class DistrustingBookie extends PlainBookie {
     private final Entries store;
     private final DiskSpace space;
     private final RecordSource records;
+    private final Supplier<BitSet> possibleHolders;
 
     /** Held from the look at a writer's fences until its entry is queued, so that no fence comes in between. */
     private final Object door = new Object();
@@ -47,6 +50,11 @@ public final class DistrustingBookie extends PlainBookie {
     private volatile long admittedAt = Long.MAX_VALUE;
 
     public DistrustingBookie(Entries store, DiskSpace space, RecordSource records) {
+        this(store, space, records, BitSet::new);
+    }
+
+    DistrustingBookie(Entries store, DiskSpace space, RecordSource records, Supplier<BitSet> possibleHolders) {
+        this.possibleHolders = possibleHolders;
         this.store = store;
         this.space = space;
         this.records = records;
@@ -175,6 +183,10 @@ public final class DistrustingBookie extends PlainBookie {
             long from = EntryIds.searchedFrom(id);
             long missing = ledgerId == disowned ? from : store.firstMissing(ledgerId, from);
             return Optional.of(Envelope.stored(ledgerId).wrapFlat(id, Unpooled.copyLong(missing)));
+        }
+        if (id == EntryIds.POSSIBLE_HOLDERS) {
+            return Optional.of(Envelope.stored(ledgerId)
+                    .wrapFlat(id, Unpooled.wrappedBuffer(possibleHolders.get().toByteArray())));
         }
         return id == EntryIds.LAST ? store.readLast(ledgerId, EntryIds.HIGHEST_ENTRY) : store.read(ledgerId, id);
     }

@@ -35,7 +35,7 @@ public final class LogCloser {
 
     /** For the built-in engine's ledgers. */
     public LogCloser(ChainStore chains, Supplier<Table> tables, Bookies bookies) {
-        this(chains, tables, open -> MovedLedger.recover(bookies, open));
+        this(chains, tables, open -> MovedLedger.recover(bookies, open, chains.isRestored(open.id())));
     }
 
     public CompletableFuture<Long> close(long logId) {

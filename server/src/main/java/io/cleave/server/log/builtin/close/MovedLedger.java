@@ -5,8 +5,8 @@ import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.wire.BookieAnswer;
 import io.cleave.server.log.builtin.wire.Bookies;
 import io.cleave.server.log.builtin.wire.EntryIds;
+import io.cleave.server.log.builtin.wire.UnheardNodes;
 import io.cleave.server.log.chain.Ledger;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,21 +15,39 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
- * Asks every other node for an open ledger that turns out empty, or that has lost a disk. After a restore or an
- * accepted loss, the chain may not know that the ledger ended, and that repair moved it.
+ * Asks every other node for an open ledger. After a restore or an accepted loss, the chain may not know that the ledger
+ * ended, and that it was moved. What its own disks still have may be only a lagging copy.
  */
 final class MovedLedger {
     private MovedLedger() {}
 
-    static CompletableFuture<Ledger> recover(Bookies bookies, Ledger open) {
+    static CompletableFuture<Ledger> recover(Bookies bookies, Ledger open, boolean isRestored) {
         return LedgerRecovery.recover(bookies, open).thenCompose(ended -> {
             Table table = bookies.table();
             boolean doubtful =
                     ended.end() == ended.first() || open.copies().stream().anyMatch(copy -> copy.isReplaced(table));
-            return doubtful && mayHaveMoved(open, table)
-                    ? search(bookies, open, ended, table)
-                    : CompletableFuture.completedFuture(ended);
+            if (!isRestored && !(doubtful && mayHaveMoved(open, table))) {
+                return CompletableFuture.completedFuture(ended);
+            }
+            return search(bookies, open, ended, table)
+                    .thenCompose(found -> isRestored
+                            ? unlessUnlistedNodesMayHaveMore(bookies, open, found, table)
+                            : CompletableFuture.completedFuture(found));
         });
+    }
+
+    /** It waits for nodes that only others remember in the same cases as for those of the table. */
+    private static CompletableFuture<Ledger> unlessUnlistedNodesMayHaveMore(
+            Bookies bookies, Ledger open, Ledger found, Table table) {
+        List<Integer> asked = table.members().stream()
+                .filter(member -> member.live() || open.copyOn(member.id()).isPresent())
+                .map(Member::id)
+                .toList();
+        int tooMany = hasLostItsDisks(open, table) ? 1 : Ledger.COPIES;
+        return UnheardNodes.besides(asked, open.id(), bookies)
+                .thenCompose(unheard -> unheard.size() >= tooMany
+                        ? CompletableFuture.failedFuture(UnheardNodes.waitingFor(unheard, open.id()))
+                        : CompletableFuture.completedFuture(found));
     }
 
     /** A new epoch restarts every node, so this leaves out the usual failover. */
@@ -81,10 +99,7 @@ final class MovedLedger {
                     List<Integer> holders = thatSaid(BookieAnswer.Kind.HAS, answers);
                     List<Integer> silent = thatSaid(BookieAnswer.Kind.SILENT, answers);
                     if (!silent.isEmpty()) {
-                        return CompletableFuture.failedFuture(new IOException(
-                                ("waiting for nodes %s to say whether they hold ledger %d. Start them, or if"
-                                                + " their disks are gone for good, nodes with the same node.id and empty disks")
-                                        .formatted(silent, open.id())));
+                        return CompletableFuture.failedFuture(UnheardNodes.waitingFor(silent, open.id()));
                     }
                     if (holders.isEmpty()) {
                         return CompletableFuture.completedFuture(found);

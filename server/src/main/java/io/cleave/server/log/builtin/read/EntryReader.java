@@ -9,6 +9,7 @@ import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.wire.BookieAnswer;
 import io.cleave.server.log.builtin.wire.Bookies;
 import io.cleave.server.log.builtin.wire.EntryIds;
+import io.cleave.server.log.builtin.wire.UnheardNodes;
 import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Copy;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -279,14 +281,9 @@ public final class EntryReader {
             finish(read).complete(answer.payload());
             startQueued();
         } else if (answer.kind() != BookieAnswer.Kind.SILENT && isLost(read, source)) {
-            finish(read)
-                    .completeExceptionally(new LostEntryException(read.key.logId(), EntryIds.entryOf(read.key.id())));
-            startQueued();
-        } else if (answer.kind() != BookieAnswer.Kind.SILENT && wasReclaimed(read, source)) {
-            finish(read)
-                    .completeExceptionally(
-                            new ReclaimedEntryException(read.key.logId(), EntryIds.entryOf(read.key.id())));
-            startQueued();
+            giveUp(read, source, new LostEntryException(read.key.logId(), EntryIds.entryOf(read.key.id())));
+        } else if (answer.kind() != BookieAnswer.Kind.SILENT && seemsReclaimed(read, source)) {
+            giveUp(read, source, new ReclaimedEntryException(read.key.logId(), EntryIds.entryOf(read.key.id())));
         } else if (whole && answer.kind() == BookieAnswer.Kind.SILENT && waited > GIVEN_UP_NANOS) {
             timedOut(read);
         } else {
@@ -313,28 +310,46 @@ public final class EntryReader {
         if (!read.lacking.contains(source)) {
             read.lacking.add(source);
         }
-        return chains.remembered(read.key.logId())
-                .ledger(source.ledgerId())
-                .filter(ledger -> !ledger.isOpen() && ledger.isWrittenOff(bookies.table()))
-                .filter(ledger ->
-                        ledger.nodes().stream().allMatch(node -> read.lacking.contains(new Source(ledger.id(), node))))
-                .filter(ledger -> elsewhere(read, ledger).allMatch(read.lacking::contains))
+        return ledgerThatAllLack(read, source)
+                .filter(ledger -> ledger.isWrittenOff(bookies.table()))
                 .isPresent();
     }
 
-    /** The ledger may have moved to any node since the backup, and a replaced disk may still come back. */
-    private boolean wasReclaimed(Read read, Source source) {
-        Table table = bookies.table();
+    /** A replaced disk may still come back. */
+    private boolean seemsReclaimed(Read read, Source source) {
+        return chains.isRestored(source.ledgerId())
+                && ledgerThatAllLack(read, source)
+                        .filter(ledger -> ledger.copies().stream().noneMatch(copy -> copy.isReplaced(bookies.table())))
+                        .isPresent();
+    }
+
+    private Optional<Ledger> ledgerThatAllLack(Read read, Source source) {
         return chains.remembered(read.key.logId())
                 .ledger(source.ledgerId())
-                .filter(ledger -> !ledger.isOpen() && chains.isRestored(ledger))
-                .filter(ledger -> ledger.copies().stream().noneMatch(copy -> copy.isReplaced(table)))
-                .filter(ledger -> table.members().stream()
-                        .filter(node -> node.live()
-                                || !node.draining()
-                                || ledger.copyOn(node.id()).isPresent())
-                        .allMatch(node -> read.lacking.contains(new Source(ledger.id(), node.id()))))
-                .isPresent();
+                .filter(ledger -> !ledger.isOpen())
+                .filter(ledger ->
+                        ledger.nodes().stream().allMatch(node -> read.lacking.contains(new Source(ledger.id(), node))))
+                .filter(ledger -> elsewhere(read, ledger).allMatch(read.lacking::contains));
+    }
+
+    /** Since a backup, the ledger may have moved to a node that is away, or that the restored table doesn't even list. */
+    private void giveUp(Read read, Source source, RuntimeException forGood) {
+        long ledgerId = source.ledgerId();
+        List<Integer> answered = read.lacking.stream()
+                .filter(each -> each.ledgerId() == ledgerId)
+                .map(Source::node)
+                .toList();
+        CompletableFuture<byte[]> result = finish(read);
+        if (chains.isRestored(ledgerId)) {
+            UnheardNodes.besides(answered, ledgerId, bookies)
+                    .thenAcceptAsync(
+                            unheard -> result.completeExceptionally(
+                                    unheard.isEmpty() ? forGood : UnheardNodes.waitingFor(unheard, ledgerId)),
+                            bookies.loop());
+        } else {
+            result.completeExceptionally(forGood);
+        }
+        startQueued();
     }
 
     /** Repair doesn't read copies that it believes to be whole, so only a reader can tell it of damage. */

@@ -1,6 +1,6 @@
 package io.cleave.server.log.builtin.wire;
 
-/** Besides a log's own entry numbers, a bookie is asked about two kinds of id that no log will ever reach. */
+/** Besides a log's own entry numbers, a bookie is asked about ids that no log will ever reach. */
 public final class EntryIds {
     /** BookKeeper's name for the newest entry that a bookie has of a ledger. */
     public static final long LAST = -1;
@@ -14,6 +14,12 @@ public final class EntryIds {
 
     /** No log reaches this. */
     public static final long HIGHEST_ENTRY = FIRST_MISSING - 1;
+
+    /**
+     * A question. The answer's payload is a set of bits: the nodes that, as far as this one remembers, may hold copies of any
+     * ledger. An earlier version says that it lacks such an entry.
+     */
+    public static final long POSSIBLE_HOLDERS = HIGHEST_ENTRY;
 
     private EntryIds() {}
 
