@@ -2,6 +2,7 @@ package io.cleave.lab.audit;
 
 import io.cleave.client.ClientOptions;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.lab.cluster.ServerProcess;
 import io.cleave.server.admin.api.RetentionView;
 import java.time.Duration;
 import java.util.HashSet;
