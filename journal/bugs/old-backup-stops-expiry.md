@@ -18,6 +18,8 @@ a read after `cleave node accept-loss` asked only running nodes, an open ledger 
 Now each process records the nodes that it knows in `last-settings`, and keeps those that haven't joined since the restore. Before anything is given up, `UnheardNodes` asks each bookie whom it remembers.
 A node gives a copy only to one that it knows, so that reaches every holder. Carrying the lost members into the epoch's first commit was considered, but a witness that starts late would then go unheard.
 
+**The first fix also left a way to stop expiry,** which the episode `grown-restore` found. A rewrite that needed a lost node of a topic's index to see what lies in the cut failed for ever. It now goes through the whole tail instead.
+
 **On stock BookKeeper** the original bug was still there. Its metadata isn't restored and says where every ledger is, so the second can't happen. A ledger from before the restore
 that it doesn't list now counts as reclaimed, once the instance id has shown that it is the right BookKeeper.
 

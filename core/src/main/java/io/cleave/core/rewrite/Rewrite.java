@@ -4,6 +4,7 @@ import io.cleave.core.Futures;
 import io.cleave.core.archive.Archive;
 import io.cleave.core.archive.Cleaned;
 import io.cleave.core.archive.Extent;
+import io.cleave.core.log.LostEntryException;
 import io.cleave.core.topic.KeptView;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -13,6 +14,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,13 +76,12 @@ public final class Rewrite {
     private CompletableFuture<Void> findWhatMustMove() {
         return CompletableFuture.allOf(
                         plan.standing() == RewritePlan.Standing.NEW
-                                ? view.tailStartUnder(site.logs(), site::firstKept)
+                                ? tailStartUnder(site::firstKept, view.tailStart())
                                         .thenAccept(found -> start = found > view.tailStart() ? found : start)
                                 : DONE,
                         hasLapsed()
                                 ? DONE
-                                : view.tailStartUnder(site.logs(), this::cutOf)
-                                        .thenAccept(found -> tailMovesTo = found),
+                                : tailStartUnder(this::cutOf, view.stable()).thenAccept(found -> tailMovesTo = found),
                         Futures.all(
                                 view.archive().needs(),
                                 need -> cutOf(need.logId()).thenAccept(cut -> cuts.put(need.logId(), cut))),
@@ -92,6 +93,14 @@ public final class Rewrite {
                     }
                     ahead.removeIf(segment -> segment.end() <= start);
                 });
+    }
+
+    /** If a node of the index is lost, the whole tail is gone through, which finds out what that costs. */
+    private CompletableFuture<Long> tailStartUnder(LongFunction<CompletableFuture<Long>> cut, long ifIndexIsLost) {
+        return view.tailStartUnder(site.logs(), cut)
+                .exceptionallyCompose(failure -> LostEntryException.costsRecords(failure)
+                        ? CompletableFuture.completedFuture(ifIndexIsLost)
+                        : CompletableFuture.failedFuture(failure));
     }
 
     /** A secured partition has nothing in entries that have gone, so the store needn't be asked. */

@@ -82,6 +82,18 @@ class LostRecordsTest {
     }
 
     @Test
+    void aLostIndexNodeThatTheCutGoesThroughCostsOnlyItsOwnRecords() {
+        lone.unreadable.put(31L, new ReclaimedEntryException(LoneTopic.LOG, 31));
+
+        lone.rewrite(AFTER_A_RESTORE, null, 20);
+
+        assertThat(lone.writtenOff)
+                .containsExactlyElementsOf(
+                        IntStream.range(16, 32).asLongStream().boxed().toList());
+        assertThat(LoneTopic.read(lone.topic.view(), lone)).hasSize(RECORDS - 16);
+    }
+
+    @Test
     void aCompactedTopicGoesOnOnlyOnceAllUpToTheLossHasBeenDeleted() {
         lone.topic.configure(new TopicSettings(1, Map.of(TopicSetting.CLEANUP_POLICY, 1L)));
         lone.unreadable.put(20L, new LostEntryException(LoneTopic.LOG, 20));
