@@ -281,8 +281,7 @@ final class FaultInjector {
                 yield "killed";
             }
             case 2, 3 -> {
-                victim.pause();
-                repairs.add(victim::resume);
+                pause(victim);
                 yield "paused";
             }
             case 4 -> {
@@ -335,7 +334,12 @@ final class FaultInjector {
         evidence.tell(bookie + " is restarted, and its disk is empty");
     }
 
-    private void disturb(VirtualNetwork.Disturbance fault) {
+    void pause(ServerProcess victim) {
+        victim.pause();
+        repairs.add(victim::resume);
+    }
+
+    void disturb(VirtualNetwork.Disturbance fault) {
         fault.begin().run();
         repairs.add(fault.end());
     }
@@ -412,8 +416,16 @@ final class FaultInjector {
                 return false;
             }
         })) {
-            throw new IllegalStateException(
-                    "waited in vain until " + what + ": " + admin.status().problems());
+            throw new IllegalStateException("waited in vain until " + what + ": " + problems());
+        }
+    }
+
+    /** An {@link AdminException} would only cut the episode short. */
+    private String problems() {
+        try {
+            return admin.status().problems().toString();
+        } catch (AdminException e) {
+            return e.toString();
         }
     }
 
