@@ -6,6 +6,7 @@ import io.cleave.server.log.builtin.wire.EntryIds;
 import io.cleave.server.log.builtin.wire.Envelope;
 import io.cleave.server.net.HelloReader;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -36,6 +37,18 @@ final class WriterConnection extends ByteToMessageDecoder {
         this.bookie = bookie;
         this.syncer = syncer;
         this.whenStored = whenStored;
+        setCumulator(WriterConnection::cumulate);
+    }
+
+    /**
+     * Netty drops the bytes that have been decoded only straight after a read, when their entries still wait for the disk. So
+     * a bookie that is behind its writer would keep all of them, and copy them each time that the buffer grows.
+     */
+    private static ByteBuf cumulate(ByteBufAllocator allocator, ByteBuf held, ByteBuf arrived) {
+        if (held.refCnt() == 1) {
+            held.discardReadBytes();
+        }
+        return MERGE_CUMULATOR.cumulate(allocator, held, arrived);
     }
 
     @Override

@@ -14,6 +14,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.file.Path;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,6 +62,47 @@ class WriterConnectionTest {
             log.checkReadable(cluster.newLogs(), 1);
             assertThat(cluster.bookie(0).isRunning()).isTrue();
         }
+    }
+
+    @Test
+    void aBookieThatIsBehindItsWriterKeepsNoBytesThatItHasStored() throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            DistrustingBookie bookie = cluster.bookie(0).bookie();
+            bookie.admit(0);
+            Syncer syncer = syncerOf(cluster, 0);
+            UnpooledByteBufAllocator memory = new UnpooledByteBufAllocator(false);
+            EmbeddedChannel channel = new EmbeddedChannel(new WriterConnection(bookie, syncer, stored -> {}));
+            channel.config().setAllocator(memory);
+            int entries = 60;
+            ByteBuf stream = Unpooled.buffer();
+            for (int id = 0; id <= entries; id++) {
+                stream.writeBytes((ByteBuf) Envelope.compactRequests(1, UnpooledByteBufAllocator.DEFAULT)
+                        .wrap(id, Envelope.Watermarks.NONE, payloadOf(id)));
+            }
+            int requestBytes = stream.readableBytes() / (entries + 1);
+
+            for (int id = 0; id < entries; id++) {
+                // Each read ends within a request.
+                int bytes = id == 0 ? requestBytes * 3 / 2 : requestBytes;
+                syncer.thread()
+                        .submit(() ->
+                                channel.writeInbound(memory.heapBuffer(bytes).writeBytes(stream, bytes)))
+                        .sync();
+                assertThat(bookie.store().awaitStored(id + 1)).isTrue();
+            }
+
+            assertThat(memory.metric().usedHeapMemory()).isLessThan(10L * requestBytes);
+            for (int id = 0; id < entries; id++) {
+                assertThat(Envelope.stored(1).unwrap(id, bookie.readEntry(1, id)))
+                        .isEqualTo(payloadOf(id));
+            }
+        }
+    }
+
+    private static ByteBuf payloadOf(int id) {
+        byte[] bytes = new byte[10_000];
+        new Random(id).nextBytes(bytes);
+        return Unpooled.wrappedBuffer(bytes);
     }
 
     private static Syncer syncerOf(LogCluster cluster, int node) {
