@@ -6,6 +6,7 @@ import io.cleave.core.coordinator.state.TermClock;
 import io.cleave.core.protocol.Control.Heartbeat;
 import io.cleave.core.protocol.Control.Symptoms;
 import io.cleave.core.ring.Address;
+import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
@@ -92,6 +93,9 @@ public final class FailureDetector {
     /** Whether the only reason for the grace is that the term has just begun. */
     private boolean openingGrace = true;
 
+    /** Until the ring is dealt out no client waits for a node, and JVMs that start together hold each other up. */
+    private boolean founding;
+
     public FailureDetector(CoordinatorSettings settings, TermClock time, SurgeDetector surge, Table table) {
         this.surge = surge;
         this.time = time;
@@ -106,6 +110,7 @@ public final class FailureDetector {
 
     public void follow(Table table) {
         stuck.removeIf(incarnation -> !table.mayReplay(incarnation));
+        founding = table.partitionOf(HashRange.ALL.last()).owner().equals(Incarnation.NONE);
         if (table.members() == watched) {
             return;
         }
@@ -288,7 +293,8 @@ public final class FailureDetector {
 
     private boolean isExcused(Watch watch, boolean mayBeShared) {
         return (silence(watch) < 3 * timeoutMs / 2 && (mayBeShared || mayBeSlow(watch)))
-                || (silence(watch) < 2 * timeoutMs && mayBeWarmingUp(watch));
+                || (silence(watch) < 2 * timeoutMs && mayBeWarmingUp(watch))
+                || (silence(watch) < graceMs && founding && watch.vanishedAt == NEVER && isQuiet(watch));
     }
 
     /** Those halfway to an eviction, unless so many are quiet that a grace is likelier. */
