@@ -11,6 +11,14 @@ No promise was broken in any full-size run that was checked. **The limits on wai
 now wait about as long as all others, but the cutover's own second had a p99 of 199 and 266 ms against a limit of 100. The journal explains
 [relays](relays.md), [what broke earlier](scale.md), and [what a cutover costs at this size](cutover-at-scale.md).
 
+## On the final append path
+
+One machine is saturated by 400 nodes, and has no thousand clients, so it can't answer these questions:
+
+1. Does `kestrel.yaml` meet its limits, and is any healthy node evicted, from the founding to the end of the read-back? That needs 50 machines of 8 cores and 37 of 4, with more disk than 8 GiB.
+2. How long do writers wait when the hot machine falls silent at that load (`kestrel-stall-and-loss.yaml`)? It runs on the same machines.
+3. With 1,000 nodes (`thousand-light.yaml`), how soon after the last node's return are all partitions served, and what does an idle node cost? That needs 31 of them.
+
 ## On the rebuilt append path
 
 Does `kestrel.yaml` meet its limits now that the append path has been rebuilt? **No.** It ran twice, unchanged and with `--watchers 1`, each time on a fresh set of 50 server VMs of 8 cores and 37 load VMs of 4. Both runs kept every promise, and read
