@@ -53,6 +53,7 @@ class ReplayCacheTest implements Clock, Logs, WholeEntries {
     }
 
     @Test
+    @SuppressWarnings("NullAway") // The first assertion rules it out.
     void aReplayGoesOnFromWhereAReadFailed() {
         Replay whole = null;
         for (int attempt = 0; attempt < 10 && whole == null; attempt++) {
