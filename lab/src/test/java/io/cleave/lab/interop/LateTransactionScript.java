@@ -33,6 +33,7 @@ final class LateTransactionScript implements Script {
         askOfTheOldProtocol(session);
         askOfJavasProducer(session);
         askOfHastyAborts(session);
+        askOfAbortsAfterACommit(session);
     }
 
     @Override
@@ -50,7 +51,11 @@ final class LateTransactionScript implements Script {
 
     @Override
     public Map<String, String> kafkasAnswers() {
-        return Map.of("what is committed after Java's late commit", "[committed, committed too]");
+        return Map.of(
+                "what is committed after Java's late commit",
+                "[committed, committed too]",
+                "librdkafka aborts what it has committed",
+                "INVALID_TXN_STATE");
     }
 
     private static void askOfTheOldProtocol(Session session) throws Exception {
@@ -89,17 +94,45 @@ final class LateTransactionScript implements Script {
             session.ask("an abort behind an unanswered addition", () -> wire.addAndAbort(producer, topic));
             wire.addPartitions(producer, 0, topic);
             wire.end(producer, true, OLD_END);
-            wire.client()
-                    .call(
-                            new ApiVersionsRequestData()
-                                    .setClientSoftwareName("librdkafka")
-                                    .setClientSoftwareVersion("2.0.2"),
-                            new ApiVersionsResponseData(),
-                            3);
+            poseAsLibrdkafka(wire);
             session.ask(
                     "librdkafka aborts after a refused addition",
                     () -> wire.addAndAbort(producer, session.name("none")));
         }
+    }
+
+    private static void askOfAbortsAfterACommit(Session session) throws Exception {
+        String id = session.name("unsure");
+        try (var first = TransactionWire.connect(session.servers, id)) {
+            poseAsLibrdkafka(first);
+            ProducerEpoch producer =
+                    first.init(ProducerEpoch.NONE, LONG_TIMEOUT_MS).producer();
+            first.addPartitions(producer, 0, session.name("old"));
+            first.end(producer, true, OLD_END);
+            session.ask(
+                    "librdkafka aborts what it has committed",
+                    () -> first.end(producer, false, OLD_END).error());
+
+            first.addPartitions(producer, 0, session.name("old"));
+            try (var second = TransactionWire.connect(session.servers, id)) {
+                second.end(producer, true, OLD_END);
+            }
+            session.ask(
+                    "whether that succeeds over a connection that carried only the addition",
+                    () -> first.end(producer, false, OLD_END).error() == Errors.NONE);
+            try (var third = TransactionWire.connect(session.servers, id)) {
+                poseAsLibrdkafka(third);
+                session.ask(
+                        "that abort over a new connection",
+                        () -> third.end(producer, false, OLD_END).error());
+            }
+        }
+    }
+
+    private static void poseAsLibrdkafka(TransactionWire wire) throws IOException {
+        var greeting =
+                new ApiVersionsRequestData().setClientSoftwareName("librdkafka").setClientSoftwareVersion("2.0.2");
+        wire.client().call(greeting, new ApiVersionsResponseData(), 3);
     }
 
     private static void askOfJavasProducer(Session session) throws Exception {

@@ -118,9 +118,13 @@ public final class Client {
         return isLibrdkafka() || hasSaramasVersion();
     }
 
-    /** It aborts a transaction whose only addition was refused, and stops for good if that is refused too. It never aborts one that it may have committed. */
+    /**
+     * It aborts a transaction whose only addition was refused, and stops for good if that is refused too. But it also aborts after
+     * an unanswered commit, so this connection must have shown that a new transaction was begun. If a commit had come over another
+     * connection since then, the coordinator would refuse this one's requests as late.
+     */
     public boolean abortsWhatNeverBegan() {
-        return isLibrdkafka();
+        return isLibrdkafka() && shown.endFollowsAnAddition;
     }
 
     /** It never asks for its offsets again after a refusal, but does after a lost connection. */

@@ -25,10 +25,12 @@ public final class ClientKind {
     volatile Client.Software software = Client.Software.OTHER;
     volatile boolean producer;
     volatile boolean onlyAdministers = true;
+    volatile boolean endFollowsAnAddition;
     volatile OptionalLong reconnectedAtNanos = OptionalLong.empty();
 
     private final Client client = new Client(this, ApiKeys.API_VERSIONS, (short) 0, () -> "");
     private boolean hasAsked;
+    private boolean hasAddedSinceEnd;
     private int firstCorrelationId = 1;
 
     /** What it has called itself in ApiVersions. Cleave's own connections do so only in the first of several. */
@@ -59,6 +61,12 @@ public final class ClientKind {
         }
         if (!producer && (request == ApiKeys.PRODUCE || request == ApiKeys.INIT_PRODUCER_ID)) {
             producer = true;
+        }
+        if (request == ApiKeys.ADD_PARTITIONS_TO_TXN || request == ApiKeys.ADD_OFFSETS_TO_TXN) {
+            hasAddedSinceEnd = true;
+        } else if (request == ApiKeys.END_TXN) {
+            endFollowsAnAddition = hasAddedSinceEnd;
+            hasAddedSinceEnd = false;
         }
     }
 }
