@@ -56,7 +56,7 @@ The guess for Kafka had been about 25 ms. Most of its time is its brokers' backo
 The second run met its other limits, with a split of 0.68 s and a worst wait of 62 ms. Its worst second before the split was already 24.7 ms.
 The host withheld 35 s of CPU during that run, against 3.5 s in the other. The lab's generator, which shares its JVM with the producers' 2,000 threads, was itself 8.5 ms late at the 99th percentile.
 
-Two more runs, of 9802c976, missed the same limit and no other. No transaction failed in either.
+Two more runs, of 9802c976, compared the lab's collectors. They missed the same limit and no other. No transaction failed in either.
 
 | the lab's collector | CPU that the host withheld | worst second | the generator's lateness, p99 |
 | --- | ---: | ---: | ---: |
@@ -64,9 +64,47 @@ Two more runs, of 9802c976, missed the same limit and no other. No transaction f
 | ZGC | 313 s | **28.2 ms** | 3.0 ms |
 
 So the generator is only a part of the miss. In both runs, appends waited 42 to 50 ms at the new owner about half a second after the cutover, when the generator was on time.
-Its cause wasn't found. ZGC on a quiet host hasn't been run.
 
 A transactional batch wakes a node that is lingering, and the record of a finished transaction waits for the next change. Neither was timed by itself.
+
+## The stall after the cutover
+
+The guess was cold code, since the warm-up plays no transactions. It was wrong: a log of loaded classes showed one lambda of theirs at the source, and none at the destination.
+
+Half a second after the cutover, a few hundred of the producers have connected to the new owner. Linux doubles a process's table of file descriptors when it is full, and the thread that needs the next one waits meanwhile.
+A small program with two threads waited 21, 32, 31, 31 and 34 ms at its 256th to its 4,096th descriptor. The Kafka port accepts on a thread that also carries appends.
+
+| option | outcome |
+| --- | --- |
+| A thread that only accepts | Not built. New connections would still wait, and after a cutover those are the ones with a backlog. |
+| Opening one high descriptor in the launcher | Not built. The lab starts its servers without the launcher. |
+| Opening and closing 8,192 files at the start, in the background | Built, as `DescriptorTable`. |
+
+These runs were on 32 idle cores, with the producers still in the lab's JVM, under ZGC. The short ones ended 6 s after the split's command, so their ratios say little. Those marked * sampled every thread, which is a load of its own.
+
+| commit | length | CPU withheld, s | the split's own second, ms | worst second, ms (limit 25) | bystanders' ratio (limit 1.2) | the generator's worst lateness, ms | the stall |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | --- |
+| b5434b01* | short | 4 | 18.0 | 24.2, with a worst wait of **180** | **1.71** | 14 | 50 ms |
+| 0e9d3757* | short | 3 | 21.1 | **48.4** | **2.00** | 32 | none |
+| 0e9d3757 | whole | 2 | 16.5 | **33.3** | **1.66** | 32 | no sign in its second |
+| 0e9d3757* | whole | 26 | 24.1 | **57.1** | **2.00** | 55 | none |
+| 0e9d3757 | whole | 45 | 16.5 | **35.1** | **1.49** | 32 | no sign in its second |
+
+The worst seconds now came at any time. Where they were sampled, the generator itself was 19 to 52 ms late, mostly while its collector ran. So neither collector lets it share a JVM with 2,000 threads,
+and in 5fd30462 the producers got a process of their own. Their traffic and its check are the same, and the generator's JVM is now the one that it has in `hot-split.yaml`.
+
+The first three runs of that met a host that withheld 796, 395 and 389 s of CPU, at times 18 of the 32 cores. Their worst seconds were **565, 131 and 47.6 ms**, and their ratios 0.24, **1.33 and 2.95**.
+They show only that none of 228,000 transactions failed.
+
+## Trials as a user
+
+Java's client 3.9.1 and 4.4.0 each ran directly and through a gateway, on 0e9d3757 with three servers, for a minute with five splits. Four writers committed or aborted four records and an offset, and two members of a group copied the records in transactions.
+A committed reader checked every record, live and again afterwards, and each writer checked its offset after each transaction.
+
+| trial | result |
+| --- | --- |
+| A proxy held 423 requests or answers, of six kinds, for longer than the producers' timeout. | All 12,317 transactions were right, and none failed. |
+| Each client was a tenant with 200 KB/s and five topics, and two servers were killed in turn. | All 2,713 were right, and none failed. The tenants wrote 198 to 203 KB/s. |
 
 ## What the switch waits for
 
