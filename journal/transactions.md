@@ -80,7 +80,7 @@ A small program with two threads waited 21, 32, 31, 31 and 34 ms at its 256th to
 | Opening one high descriptor in the launcher | Not built. The lab starts its servers without the launcher. |
 | Opening and closing 8,192 files at the start, in the background | Built, as `DescriptorTable`. |
 
-These runs were on 32 idle cores, with the producers still in the lab's JVM, under ZGC. The short ones ended 6 s after the split's command, so their ratios say little. Those marked * sampled every thread, which is a load of its own.
+These runs were on 32 idle cores, with the switch on or removed, and the producers still in the lab's JVM, under ZGC. The short ones ended 6 s after the split's command, so their ratios say little. Those marked * sampled every thread, which is a load of its own.
 
 | commit | length | CPU withheld, s | the split's own second, ms | worst second, ms (limit 25) | bystanders' ratio (limit 1.2) | the generator's worst lateness, ms | the stall |
 | --- | --- | ---: | ---: | ---: | ---: | ---: | --- |
@@ -103,7 +103,7 @@ A committed reader checked every record, live and again afterwards, and each wri
 
 | trial | result |
 | --- | --- |
-| A proxy held 423 requests or answers, of six kinds, for longer than the producers' timeout. | All 12,317 transactions were right, and none failed. |
+| A proxy held 420 requests or answers, of six kinds, for longer than the producers' timeout. | All 12,317 transactions were right, and none failed. |
 | Each client was a tenant with 200 KB/s and five topics, and two servers were killed in turn. | All 2,713 were right, and none failed. The tenants wrote 198 to 203 KB/s. |
 
 ## What the switch waits for
