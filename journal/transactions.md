@@ -105,6 +105,7 @@ A committed reader checked every record, live and again afterwards, and each wri
 | --- | --- |
 | A proxy held 420 requests or answers, of six kinds, for longer than the producers' timeout. | All 12,317 transactions were right, and none failed. |
 | Each client was a tenant with 200 KB/s and five topics, and two servers were killed in turn. | All 2,713 were right, and none failed. The tenants wrote 198 to 203 KB/s. |
+| On 78197fce, all servers were killed four times, and their file system was shut down without writing what was unsynced. | All 10,237 were right, and none failed. |
 
 ## What the switch waits for
 
