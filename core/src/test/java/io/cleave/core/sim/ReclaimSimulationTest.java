@@ -2,11 +2,14 @@ package io.cleave.core.sim;
 
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.protocol.Control;
 import io.cleave.core.table.Retention;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -20,6 +23,26 @@ class ReclaimSimulationTest {
     @Test
     void anOrdinaryRecordLivesForTheRetentionWhateverTheReclaimAge() throws IOException {
         Seeds.runAll(200, "mvn -pl core test -Dtest=ReclaimSimulationTest", ReclaimSimulationTest::run);
+    }
+
+    @Test
+    void aClusterWithoutKeptTopicsExpiresRecordsWithoutAReportOrACommit() {
+        World world = new World(1, null);
+        Cluster cluster = new Cluster(world, ClusterShape.draw(world));
+        cluster.await("the ring is dealt out", cluster::isAtRest, Cluster.RECOVERY_BOUND);
+        cluster.fakeLogs().expiry.start(cluster, Duration.ofSeconds(2));
+        long version = cluster.store.table().version();
+        List<Object> sent = new ArrayList<>();
+        cluster.wire.tap(packet -> sent.add(packet.message()));
+
+        OrdinaryTopic topic = new OrdinaryTopic(cluster, "ordinary");
+        world.runFor(20 * SECOND);
+        topic.stopWriting();
+        cluster.await("every record has expired", topic::isEmpty, EXPIRY_BOUND);
+
+        assertThat(sent).isNotEmpty().noneMatch(Control.Swept.class::isInstance);
+        assertThat(cluster.store.table().version()).isEqualTo(version);
+        assertThat(cluster.store.table().rounds().gated()).isFalse();
     }
 
     private static void run(long seed, @Nullable Consumer<String> trace) {
