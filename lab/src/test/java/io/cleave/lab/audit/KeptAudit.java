@@ -135,7 +135,10 @@ public final class KeptAudit {
     private void goOnWithLosses() throws Exception {
         AdminSession admin = new AdminSession(stage.gateway);
         Set<TopicPartition> trimmed = new HashSet<>();
-        for (int quietLooks = 0; quietLooks < 50; quietLooks++) {
+        // Advice comes only once a round has waited for 10 s, and the first round may end without meeting a loss.
+        for (int quietLooks = 0;
+                quietLooks < (stage.cluster.admin().copies().shortLedgers() > 0 ? 150 : 50);
+                quietLooks++) {
             Matcher advice =
                     LOSS.matcher(stage.cluster.admin().status().problems().toString());
             Workers.rest(200);
