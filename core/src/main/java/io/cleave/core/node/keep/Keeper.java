@@ -46,7 +46,6 @@ public final class Keeper {
     private final Rewrites rewrites;
     private final FailedRewrites failures;
     private final Set<Long> due = new LinkedHashSet<>();
-    private final SweepPace pace = new SweepPace();
     private RoundSweep sweep;
     private boolean isHandingOver;
     private long handingOverSinceNanos;
@@ -82,7 +81,6 @@ public final class Keeper {
         if (!sweep.isCurrent()) {
             sweep = new RoundSweep(state, environment, keeping, rewrites, settings.chunkTopics());
             rewrites.roundBegins();
-            pace.roundBegins(state.table().logRetention().grain(), state.topics.count(HashRange.ALL));
         }
         sweep.tableChanged();
         handingOverSinceNanos =
@@ -128,13 +126,10 @@ public final class Keeper {
         }
         rewrites.outbox.step();
         rewrites.await(keeping.awaited());
-        startFrom(keeping.awaited(), false, now);
-        startFrom(sweep.toRewrite, true, now);
-        startFrom(due, false, now);
-        if (sweep.step()) {
-            return now;
-        }
-        return !sweep.toRewrite.isEmpty() && rewrites.hasRoom() ? Math.max(now, pace.nextNanos()) : Long.MAX_VALUE;
+        startFrom(keeping.awaited(), false);
+        startFrom(sweep.toRewrite, true);
+        startFrom(due, false);
+        return sweep.step() || (!sweep.toRewrite.isEmpty() && rewrites.hasRoom()) ? now : Long.MAX_VALUE;
     }
 
     private void patrol(int topics, long now) {
@@ -206,9 +201,8 @@ public final class Keeper {
                 : null;
     }
 
-    private void startFrom(Set<Long> hashes, boolean isInCut, long now) {
-        boolean isPaced = isInCut && !state.log.isOutOfSpace();
-        while (!hashes.isEmpty() && rewrites.hasRoom() && (!isPaced || pace.admits(now))) {
+    private void startFrom(Set<Long> hashes, boolean isInCut) {
+        while (!hashes.isEmpty() && rewrites.hasRoom()) {
             Long hash = hashes.iterator().next();
             hashes.remove(hash);
 
