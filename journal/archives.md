@@ -55,9 +55,33 @@ The two ran alternately on one build, on a machine with 32 cores. The first run 
 Every record read back, and the split is no slower. **The limit on the p99 was missed in every run,** in bursts of two or three seconds. Rewriting itself took 0.6 cores. Most of the rest went to reading scattered batches:
 1.4 cores of garbage collection, 1.2 for links between nodes and 1.0 in the bookies. Each rewrite reads its own topic, so an entry is visited once for each topic in it.
 
-Not tried: reading many topics' tails in one `BatchPass`, and spreading a round's rewrites over the time that the round has. The highest rate of rewriting scattered batches wasn't measured.
+Commit 9802c976, which reads in bulk, ran once on such a machine: 79 ms in the worst second, a split of 0.53 s, and 11.5 cores against 5.7.
+
+**Spreading a round over time showed no gain.** The guess was that the bursts come from topics that were rewritten together and so fall due together. Commit f5989967 lets an owner begin 4,000 rewrites a second, or enough to finish in two grains.
+It alternated with its parent on a machine that others were using, and was removed.
+
+| figure | a7354b00 | f5989967, with the pace |
+| --- | --- | --- |
+| the worst second's p99, ms | 55, 46, 48 | 34, 77, 58 |
+| the whole run's p99, ms | 30, 30, 29 | 14, 45, 36 |
+| the split's duration, s | 0.48, 0.56, 0.57 | 0.47, 0.59, 0.57 |
+
+The first paced run was the only one that began on an idle machine, so the pace may deserve a quieter trial. It counts topics and not batches, so it doesn't slow the few topics that have most of the batches.
+At half the rate of appends, the servers' 5.9 cores went to the nodes' threads (0.95), syncing (0.78), the compiler (0.62), links (0.59), clients (0.56), cutting out records (0.46), rewriting (0.28) and the collector (0.19).
+The cause of the bursts isn't established. Not tried: reading many topics' tails in one `BatchPass`, a pace in batches, and warming the rewriting code at a node's start.
+
+## What other clusters pay
+
+Until a topic is kept, a node sends no report, expiry makes no commit, and no rewrite can begin. `ReclaimSimulationTest` counts the reports and the commits over ten retentions. Each append makes one comparison of its topic's settings.
 
 ## A million compacted topics
 
-`workloads/extra/million-compacted.yaml` ran once, on a busy machine, with three nodes of 6 GiB of heap. The topics were created and written, a split took 0.3 s, a node was killed, and 19 rounds were released.
-The lab finished reading back, but was stopped while it checked the history. So that run has no verdict.
+`workloads/extra/million-compacted.yaml` ran on a shared machine, with three nodes of 4 GiB of heap.
+
+| commit | verdict | split | false evictions |
+| --- | --- | --- | --- |
+| f5989967 | all 2,650,000 appends read back, through a kill | 0.34 s | 3 |
+| f5989967, for 30 s and without the kill | all 2,200,000 read back | 0.22 s | 0 |
+
+In the first run the nodes fell silent one after another, for 2 s each, and the longest wait was 3.2 s. The cause wasn't found. The second run logged the collector, and had no allocation stall and no pause over 45 ms.
+Its profile shows that the sweep is a node's largest cost here, since each round looks at every topic, and at a reclaim age of 40 s one round follows another.

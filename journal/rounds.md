@@ -58,3 +58,5 @@ three quarters dead, and the disk grew to 1.3 GB for 5 MB of live values. It now
 
 `interop/accept` passed at its first whole run, but MirrorMaker's log showed a fault that it didn't check for. To copy a topic's settings, MirrorMaker deletes each one that the source leaves at its default,
 and Cleave refused the whole edit for the first name that it didn't know. So topics got their settings when they were created, and never a later change. Such a deletion now does nothing, and the test changes a retention at the source.
+
+Streams, Connect with Debezium, and both MirrorMakers passed again on commit b5434b01, with freezes among the faults, in one run of 470 s.
