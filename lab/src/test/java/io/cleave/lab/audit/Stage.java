@@ -124,6 +124,10 @@ final class Stage {
                 .securedBy(keys);
     }
 
+    boolean holdsRequests() {
+        return turns.contains("hold");
+    }
+
     void add(String name, Workers.Chore episode) {
         episodes.put(name, episode);
     }
@@ -169,7 +173,7 @@ final class Stage {
         ZoneFaults zones = new ZoneFaults(this);
         addFault("zone", zones::loseOne);
         addFault("two-zones", zones::loseTwo);
-        if (turns.contains("hold")) {
+        if (holdsRequests()) {
             HeldRequests requests = new HeldRequests(evidence, random);
             requests.divert(cluster.gateways().get(0).address());
             for (Address node : cluster.kafkaAddresses()) {
