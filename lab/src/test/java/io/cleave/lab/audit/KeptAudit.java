@@ -115,7 +115,7 @@ public final class KeptAudit {
     private void restoreWithoutAnAddedNode() throws Exception {
         writers.allowLossesWhereNotCompacted();
         int added = stage.cluster.nodes().size();
-        stage.restores.loseTheStoreAfter(() -> {
+        stage.restores.loseTheStoreAfterGrowth(() -> {
             ServerProcess node = injector.addNode();
             Workers.rest(Stage.RETENTION.toMillis() * 2 / 3);
             injector.await(

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** Backs the table up and restores it under a new root, as docs/operating/backup.md says. */
 final class Restores {
@@ -37,17 +38,26 @@ final class Restores {
         injector.awaitWhole();
     }
 
-    /** What is acknowledged between the backup and the restore may be lost. Nodes that are added meanwhile stay stopped. */
+    /** What is acknowledged between the backup and the restore may be lost. */
     void loseTheStoreAfter(Runnable meanwhile) throws IOException {
+        loseTheStoreAfter(meanwhile, cluster::nodes);
+    }
+
+    /** The nodes that are added meanwhile stay stopped. */
+    void loseTheStoreAfterGrowth(Runnable meanwhile) throws IOException {
+        List<ServerProcess> listed = cluster.nodes();
+        loseTheStoreAfter(meanwhile, () -> listed);
+    }
+
+    private void loseTheStoreAfter(Runnable meanwhile, Supplier<List<ServerProcess>> started) throws IOException {
         injector.awaitWhole();
         count++;
         table("backup");
         evidence.tell("a backup is taken");
-        List<ServerProcess> listed = List.copyOf(cluster.nodes());
         meanwhile.run();
         evidence.tell("the store is lost");
         stopAllButTheStore();
-        restore("--accept-loss", listed);
+        restore("--accept-loss", started.get());
     }
 
     private void stopAllButTheStore() {
