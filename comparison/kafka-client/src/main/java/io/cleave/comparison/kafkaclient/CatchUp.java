@@ -3,6 +3,7 @@ package io.cleave.comparison.kafkaclient;
 import io.cleave.comparison.Await;
 import io.cleave.comparison.Servers;
 import java.io.PrintWriter;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,6 +20,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -45,6 +47,10 @@ public final class CatchUp {
     private static final int LIVE_RATE = 5000;
     private static final int LIVE_SECONDS = 4;
 
+    /** It also goes through its topics after each read of a socket, and registers each topic's metrics with JMX. */
+    private static final Map<String, ?> FOR_MANY_TOPICS =
+            Map.of("max.poll.records", 50_000, "receive.buffer.bytes", -1, "metric.reporters", "");
+
     /** Starts three servers. */
     public interface Cluster {
         Access start(Servers servers) throws Exception;
@@ -59,6 +65,7 @@ public final class CatchUp {
     private record Backlog(List<TopicPartition> partitions, long records) {}
 
     private final ExecutorService threads = Executors.newCachedThreadPool();
+    private final LongAdder consumersCpuNanos = new LongAdder();
     private final Servers servers;
     private final Access access;
 
@@ -99,6 +106,7 @@ public final class CatchUp {
             // With its default of 500 records, the consumer spends most of its time going through its topics for each
             // poll.
             time("many_large_polls_cold", many, 1, true, () -> read(many, Map.of("max.poll.records", 50_000)));
+            time("many_tuned_cold", many, 1, true, () -> read(many, FOR_MANY_TOPICS));
             timeOwnClient("many", many);
             time("many_four_cold", many, 1, true, () -> readInParts(many, 4));
             timeWriterBeside("many", many, 4);
@@ -195,11 +203,15 @@ public final class CatchUp {
         }
         Duration cpu = servers.cpuUsed();
         long disk = servers.bytesRead();
+        consumersCpuNanos.reset();
         long nanos = slowestOf(Collections.nCopies(consumers, consumer));
         double bytes = (double) consumers * backlog.records() * RECORD_BYTES;
         report(name + "_mb_s", bytes * 1000 / nanos);
         report(name + "_core_s_gb", servers.cpuUsed().minus(cpu).toNanos() / bytes);
         report(name + "_disk_ratio", (servers.bytesRead() - disk) / bytes);
+        if (consumersCpuNanos.sum() > 0) {
+            report(name + "_consumer_core_s_gb", consumersCpuNanos.sum() / bytes);
+        }
     }
 
     private long read(Backlog backlog) {
@@ -218,6 +230,7 @@ public final class CatchUp {
             backlog.partitions().forEach(partition -> consumer.seek(partition, 0));
             Map<TopicPartition, Long> next = new HashMap<>();
             long began = System.nanoTime();
+            long cpuBefore = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
             for (long left = stored; left > 0; ) {
                 require(System.nanoTime() - began < 3 * Await.PATIENCE.toNanos(), "the records don't come");
                 ConsumerRecords<ByteBuffer, ByteBuffer> records = consumer.poll(Duration.ofMillis(200));
@@ -233,6 +246,7 @@ public final class CatchUp {
                 }
                 left -= records.count();
             }
+            consumersCpuNanos.add(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - cpuBefore);
             return System.nanoTime() - began;
         }
     }
