@@ -379,5 +379,6 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Small CreatePartitions requests had a node evicted](bugs/wide-questions-evict-node.md) | fixed |
 | [The name of a token that had left the tokens file couldn't be used again](bugs/withdrawn-token-keeps-its-name.md) | fixed |
 | [A token stayed valid after it left the tokens file, if it had ever been limited](bugs/withdrawn-token-stays-valid.md) | fixed |
+| [A bookie that was behind its writer fell further behind](bugs/lagging-bookie-keeps-stored-bytes.md) | fixed |
 | [A node with another BookKeeper's URI acknowledged records that nobody could read](bugs/wrong-bookkeeper.md) | fixed |
 | [A tenant's tiny zstd batches stalled another tenant's compressed appends for 10 s](bugs/zstd-windows-stall-appends.md) | fixed |

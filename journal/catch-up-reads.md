@@ -97,9 +97,9 @@ The readers' garbage was pausing the writers in the load's own process, whose p9
 On the busy machine the gap was 289 ms before them, at 10,000 appends a second, and 124 ms after, at 20,000 and with half the load on the machine. That one followed a seek, and the longest at the cutover was 96 ms.
 `workloads/extra/catch-up-faults.yaml` read 37 GB through a split, a freeze, a cut and two kills, one with an emptied disk, and every byte was right.
 
-## Where it stands
+## After two rounds
 
-Commit `0b0e2b34` ran once on an idle machine of the same kind, by `comparison/compare cleave-reads 2000`, and Kafka straight after it. **Most targets are missed.**
+Commit `0b0e2b34` ran once on an idle machine of the same kind, by `comparison/compare cleave-reads 2000`, and Kafka straight after it. Most targets were missed.
 
 | MB/s (core-s/GB) | stock consumer | Kafka | Cleave's client |
 | --- | ---: | ---: | ---: |
@@ -116,6 +116,44 @@ In catch-up-split, cut to 36 s, the group read 1,050 MB/s with a longest gap of 
 
 Kafka's own figures moved by up to 60% between the two sittings. So the second round's gain shows only for one partition and for Cleave's client, and a loss for one consumer of large batches isn't ruled out.
 
+## The third round
+
+All of this ran on a shared machine with a load of 20 to 230 on 32 cores. The profiles showed no large cost in the read path itself, and it wasn't changed.
+
+**The first read was slow because of the write before it.** [A bookie that was behind its writer](bugs/lagging-bookie-keeps-stored-bytes.md) copied an ever larger buffer, and the repair that could follow competed with the readers.
+This is one pair of runs, with 1.5 GB in 6 partitions.
+
+| | before | with `16f0a275` |
+| --- | ---: | ---: |
+| writing, MB/s | 210 | 250 |
+| on the disks when the last append was answered, of 4.5 GB | 3.6 | all |
+| the first read, MB/s | 370 | 569 |
+| its core-seconds for a GB | 13.2 | 7.2 |
+
+**With 5,000 topics the limit is the consumer's own thread.** Java's consumer goes through all of its partitions several times in each `poll`, which took two thirds of that thread's time.
+It does so for every 500 records by default, and also each time that a socket has given it part of a response. So large polls alone gain nothing while its receive buffer has the default 64 KB.
+
+| one consumer of 1 GB, with the servers' code compiled and no JMX reporter | MB/s |
+| --- | ---: |
+| the defaults | 122 to 147 |
+| `max.poll.records=50000` | 147 to 151 |
+| `receive.buffer.bytes=-1` | 149 |
+| both; the first figure is a fresh consumer's JVM | 231, 368, 353 |
+
+**Where the servers' CPU goes**, in core-seconds for a GB, after the same read had been made a few times:
+
+| threads | five groups | one consumer | one partition | 5,000 topics |
+| --- | ---: | ---: | ---: | ---: |
+| reading and checking entries | 0.08 | 0.41 | 0.57 | 0.54 |
+| finding entries, and copying batches | 0.18 | 0.19 | 0.40 | 1.21 |
+| planning | 0.10 | 0.15 | 0.25 | 0.73 |
+| requests, and the node's look at the topics | 0.22 | 0.36 | 0.38 | 0.53 |
+| the sockets | 0.38 | 0.45 | 0.38 | 0.45 |
+| all, with the collector, the compilers and the rest | 1.3 | 2.1 | 3.1 | 5.0 |
+
+A node's first such read costs 2 to 7 more for the compilers. Two small gains weren't taken, since each is about 0.1 for one partition and less than the noise here:
+keeping a file open between the prefetcher's reads, and finding a stretch of entries with one look at the index.
+
 ## Wrong guesses
 
 - That log order and guessed sizes could decide everything. The comparison with Kafka's answers showed one batch where exactly two fitted, and the second topic served where only one batch fitted.
@@ -124,6 +162,7 @@ Kafka's own figures moved by up to 60% between the two sittings. So the second r
 - That a node usually has a copy of its own log. It avoids having one, so only clusters of three read most batches from their own disks.
 - That log order with half a second's patience was fair. A client without a session, such as librdkafka, has no cursor that could remember waiting, so its newest topic waited until the others had caught up.
   And once topics took turns, so many were overdue that they crowded out those that kept up.
+- That `ReadPace` held the first read back. Its three rates of 205 to 228 MB/s were just what three disks give at the least pace. But when we logged the limit, it had risen to 2 GB/s within two seconds.
 - That a gap of 590 ms was the node's. The workload's reader had reached the end, and its last fetch waited out `fetch.max.wait.ms` before it could begin again.
 
 ## What is left
