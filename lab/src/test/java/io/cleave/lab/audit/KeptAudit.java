@@ -115,7 +115,7 @@ public final class KeptAudit {
     private void restoreWithoutAnAddedNode() throws Exception {
         writers.allowLossesWhereNotCompacted();
         int added = stage.cluster.nodes().size();
-        stage.restores.loseTheStoreAfter(() -> {
+        stage.restores.loseTheStoreAfterGrowth(() -> {
             ServerProcess node = injector.addNode();
             Workers.rest(Stage.RETENTION.toMillis() * 2 / 3);
             injector.await(
@@ -135,7 +135,10 @@ public final class KeptAudit {
     private void goOnWithLosses() throws Exception {
         AdminSession admin = new AdminSession(stage.gateway);
         Set<TopicPartition> trimmed = new HashSet<>();
-        for (int quietLooks = 0; quietLooks < 50; quietLooks++) {
+        // Advice comes only once a round has waited for 10 s, and the first round may end without meeting a loss.
+        for (int quietLooks = 0;
+                quietLooks < (stage.cluster.admin().copies().shortLedgers() > 0 ? 150 : 50);
+                quietLooks++) {
             Matcher advice =
                     LOSS.matcher(stage.cluster.admin().status().problems().toString());
             Workers.rest(200);
