@@ -124,7 +124,7 @@ It was then run in full three times, alternately with 5ad369d, on an idle machin
 | median of all topics, ms | 1.5 | 4.9, 4.6, 4.3 | 2.7, 2.5, 2.4 |
 | servers' cores | 3 | 6.6, 6.5, 5.8 | 6.2, 5.5, 5.7 |
 
-An ordinary second's p99 was about 5.3 ms, and the split's own second had 8.2 to 10.3. Each run also had one of 7.9 to 10.4 ms two or three seconds later, whose cause we don't know. The destination's follower starts at about that time.
+An ordinary second's p99 was about 5.3 ms, and the split's own second had 8.2 to 10.3. Each run also had one of 7.9 to 10.4 ms two or three seconds later, which [was in part the start of the destination's follower](worst-second.md#the-second-after-the-split).
 
 ## What is in the way
 

@@ -75,7 +75,7 @@ shared and overloaded. At 1,000 appends a second the node is neither hot nor fol
 
 - Only a node above the threshold has a follower, and only while some other node is quiet. Elsewhere the replay still grows with the node's topics.
 - The follower inherits all of the node's partitions if it has the memory. The rebalancer spreads them afterwards.
-- A node gets its follower one to two seconds after it has become busy.
+- A node gets its follower one to two seconds after it has become busy, and that [takes a few seconds to catch up](worst-second.md#the-second-after-the-split).
 
 ## A wrong guess
 

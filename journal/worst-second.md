@@ -141,8 +141,43 @@ These runs are of `3a2efd5a`, which also has the log's changes of the same day. 
 - **Stock-clients.** Ordinary seconds have 14 to 17 ms at a median of 7.4, of which the producer's linger is up to 5. The split adds 2 to 5 ms. At the worst moments the load's own generator was up to 9 ms late.
   We didn't time the medians on 16 topics again.
 
+## Two later causes
+
+These are single shortened runs of one build with [switches](patches/survey-and-follower-switches.patch), made in turn on an idle machine. [The final figures](append-targets.md) include both changes.
+
+### The survey before an overloaded split
+
+We took overloaded-split's 1.8 s for the price of the copy's pace. A log of the passes showed that every copy was at full speed before its first pass ended, and that 0.77 s went by before the intent.
+The survey of the load took 49 turns of the owner's thread, which by those times came about every 10 ms. A late step now makes up for the turns that it missed, by up to eight at once (`LoadSurveyor`).
+
+| | from the command to the intent, s | the split, s | its pause, ms | worst wait, ms |
+| --- | --- | --- | --- | --- |
+| as before | 0.77 | **1.73** | **59** | 1,901 |
+| **the survey catches up** | 0.31, 0.35 | **1.71**, 1.17 | **74**, 35 | 1,614, 1,147 |
+| that, and no pace at all | 0.30, 0.36 | **1.62**, 1.39 | **53, 71** | 1,704, 954 |
+| that survey, and a soft limit that is never tripled | 0.33 | 1.31 | **56** | 1,942 |
+
+The survey gains over 0.4 s. **The limits of 1.5 s and 50 ms are still missed in some runs**, since the copy takes 0.6 to 1.1 s of a full core with or without its pace, in three to seven passes. So the pace stays.
+
+### The second after the split
+
+A busy destination gets [its follower](log-follower.md) 1.1 to 1.6 s after it has adopted. That replayed the log 128 entries at a time, from the disks that the destination was writing to. A new follower now reads two at a time,
+and twice as many in each later round (`ReadWindow`). A warning or an eviction ends that at once, also in the middle of a read.
+
+| the follower's first reads at once | the hot topics' worst p99 in the second to fourth seconds after the split's, ms | its last round of over 90 ms ended after, s |
+| --- | --- | --- |
+| 128 | 9.8, 8.2 | 0.9, 0.6 |
+| **2** | 7.0, 6.9, 6.5 | 3.7, 4.6, 4.3 |
+| no follower | 6.4 | |
+
+The price is that a new follower lags for some seconds more, so an heir has more to read if the writer dies just then. The follower isn't the only cause: the 9.8 came from two stalls of 14 ms at the destination, after the replay had ended. In that run the replay's own second had 7.6.
+
+**The soft limit isn't part of it.** In those six runs of hot-split no collection of either owner began above 490 MB, from four seconds before the split on. The limit was raised only where a node was short of CPU, which is what it is for, so it stays.
+Such a node's appends do touch the fresh memory themselves, and the one run without the higher limit, above, shows neither a gain nor a loss.
+
 ## Wrong guesses
 
+- That the copy's pace had slowed the overloaded split. We had never looked at the time before the intent.
 - That the cold destination and the extra round trip were the cause. We had said so for two rounds of work without a timeline.
 - That a gain of eight times in a C program would show in a workload.
 - That a third of a thread's time in the run queue, on a machine with 20 idle cores, meant that it was queueing behind the compilers. A thread that mostly sleeps displaces them at once.
