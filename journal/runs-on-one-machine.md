@@ -2,6 +2,7 @@
 
 This is the record of the timed runs of versions 0.1.0 and 0.2.0 on one machine, with their commits. [The performance page](../docs/performance.md) has only the newest
 figures, and [the runs on many machines](runs-at-scale.md) are separate. Each section's "final code" is the last build when that section was written.
+[The newest runs](#the-final-append-path-beside-5ad369d-and-the-baseline) come last.
 
 ![Waits through a split of 50,000 topics at 50,000 appends a second](../docs/images/hot-split.svg)
 
@@ -348,3 +349,58 @@ Full-length `hot-split.yaml` ran alternately on one machine with 32 cores. Its h
 | b4ec7dc7 | 75 | 13.1 | 2.9 | 0.49 | 6.4 |
 | 5ad369d | 1 | 10.7 | 4.3 | 0.45 | 6.0 |
 | b4ec7dc7 | 1 | 12.3 | 2.7 | 0.52 | 6.4 |
+
+## The final append path beside 5ad369d and the baseline
+
+The workloads ran unchanged and in full on an idle AMD machine, in three rounds. Each round ran hot-split at e4cc720, then all three at 5ad369d, and then all three at fd4319f8, each commit with its own lab.
+The baseline's load had `CLEAVE_JAVA_OPTS="-Xms4g -XX:+AlwaysPreTouch"`. Every run kept every promise. The host withheld 83, 54 and 26 core-seconds in the older commits' nine minutes of each round,
+and 62, 27 and 12 in the six minutes of fd4319f8. We don't know in which seconds.
+
+    workloads/extra/compare 5ad369d fd4319f8 --workloads workloads/{hot-split,mixed-traffic,quick-failover}.yaml
+
+| hot-split | e4cc720 | 5ad369d | fd4319f8 |
+| --- | --- | --- | --- |
+| its limits | missed | met | met |
+| **worst second's p99, ms** | 157, 135, 58 | 12.5, 12.4, 11.1 | **15.4, 12.9, 9.5** |
+| the same while the split was open | 44, 36, 17 | 12.5, 12.4, 10.4 | 15.4, 12.9, 9.5 |
+| the same before the split | 60, 37, 39 | 10.4, 9.4, 15.4 | 8.4, 7.1, 7.4 |
+| worst wait, ms | 170, 143, 95 | 37, 19, 33 | 26, 32, 18 |
+| median, ms | 5.2, 4.2, 3.9 | 5.2, 4.8, 4.7 | 2.4, 2.4, 2.6 |
+| p99, ms | 98, 35, 27 | 9.2, 8.6, 8.6 | 7.0, 7.0, 7.2 |
+| live readers' p99, ms | 100, 40, 31 | 10.1, 9.6, 9.7 | 8.3, 8.2, 8.5 |
+| split, s | 1.12, 0.91, 0.76 | 0.57, 0.51, 0.52 | 0.58, 0.57, 0.60 |
+| its pause, ms | 8.8, 8.2, 6.5 | 8.5, 6.1, 8.2 | 5.1, 7.0, 2.3 |
+| largest child's share | 0.500, 0.500, 0.501 | 0.505, 0.505, 0.505 | 0.550, 0.550, 0.506 |
+| other topics' p99, after over before | 3.57, 1.72, 1.26 | 1.00, 1.03, 1.01 | 1.04, 1.08, 1.02 |
+| server cores | 9.7, 8.7, 8.0 | 7.6, 7.0, 6.9 | 6.2, 6.0, 6.2 |
+| a node's memory, MiB | 581, 556, 568 | 855, 820, 827 | 909, 901, 921 |
+| generator's lateness, worst, ms | 151, 133, 14 | 6.6, 9.2, 11.8 | 9.5, 7.9, 8.3 |
+
+**The worst second is no better than at 5ad369d**, although the median has halved. It is now always the split's own, and stands out from the hot topics' ordinary 5 to 6 ms. The other topics' ordinary seconds have 8 to 9 ms.
+The cut was less even in two runs, and we haven't looked for the cause. The baseline's two worst figures are mostly its generator's. [The series](hot-split-seconds.csv) has every second of fd4319f8's runs, in whole milliseconds from 10 on.
+
+| mixed-traffic | 5ad369d | fd4319f8 |
+| --- | --- | --- |
+| its limits | missed | missed |
+| **worst second's p99, ms** | 868, 169, 66 | **377, 26, 119** |
+| the same while the split was open | 868, 161, 66 | 84, 22, 119 |
+| the same before the split | 136, 123, 27 | 39, 46, 66 |
+| worst wait, ms | 1,163, 289, 123 | 557, 61, 148 |
+| median, ms | 7.4, 7.5, 6.5 | 6.7, 5.1, 4.7 |
+| split, s | 0.99, 0.78, 0.77 | 0.91, 0.74, 0.79 |
+| its pause, ms | 31, 22, 15 | 13, 3.9, 7.1 |
+| server cores | 18.1, 17.2, 16.3 | 15.1, 13.0, 12.7 |
+
+The worst seconds' ranges overlap, and the last pair, on the quietest host, favours 5ad369d. Every second above 20 ms at fd4319f8 was in a burst. [The shortened runs' 47 and 53 ms](worst-second.md#where-it-ended-and-what-is-in-the-way) were too kind.
+
+| quick-failover | 5ad369d | fd4319f8 |
+| --- | --- | --- |
+| its limits | met | met |
+| **worst wait, ms** | 432, 442, 430 | **451, 487, 395** |
+| the hot topics' p99 in the freeze's second, ms | 385, 406, 412 | 416, 446, 371 |
+| the same in the double kill's | 399, 375, 358 | 364, 326, 291 |
+| median, ms | 5.1, 4.9, 4.9 | 3.1, 2.8, 2.8 |
+| server cores | 8.6, 7.7, 7.9 | 7.5, 6.8, 7.0 |
+| healthy nodes evicted | 0, 0, 0 | 0, 0, 0 |
+
+[One table](append-targets.md) sets these and the other workloads' figures against their targets.

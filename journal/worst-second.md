@@ -143,7 +143,7 @@ These runs are of `3a2efd5a`, which also has the log's changes of the same day. 
 
 ## Two later causes
 
-These are single shortened runs of one build with [switches](patches/survey-and-follower-switches.patch), made in turn on an idle machine. [The final figures](append-targets.md) include both changes.
+These are single shortened runs of one build with [switches](patches/survey-and-follower-switches.patch), made in turn on an idle machine. [One table](append-targets.md) has the newest figure for every target.
 
 ### The survey before an overloaded split
 
