@@ -133,7 +133,7 @@ This is one pair of runs, with 1.5 GB in 6 partitions.
 **With 5,000 topics the limit is the consumer's own thread.** Java's consumer goes through all of its partitions several times in each `poll`, which took two thirds of that thread's time.
 It does so for every 500 records by default, and also each time that a socket has given it part of a response. So large polls alone gain nothing while its receive buffer has the default 64 KB.
 
-| one consumer of 1 GB, with the servers' code compiled and no JMX reporter | MB/s |
+| one consumer of 1 GB, after the servers' first such read, and with no JMX reporter | MB/s |
 | --- | ---: |
 | the defaults | 122 to 147 |
 | `max.poll.records=50000` | 147 to 151 |
@@ -165,11 +165,21 @@ keeping a file open between the prefetcher's reads, and finding a stretch of ent
 - That `ReadPace` held the first read back. Its three rates of 205 to 228 MB/s were just what three disks give at the least pace. But when we logged the limit, it had risen to 2 GB/s within two seconds.
 - That a gap of 590 ms was the node's. The workload's reader had reached the end, and its last fetch waited out `fetch.max.wait.ms` before it could begin again.
 
-## What is left
+## The targets
 
-- The gateway stores and forwards, and copies records through its heap.
-- A consumer of thousands of topics is limited by its own thread, above all with the default `max.poll.records`.
-- No case reaches 2 core-seconds for a GB. These short runs include the compilers, which took a fifth to a half on the busy machine.
-- Five groups read from the disk where Kafka's read from memory, since a node caches only 256 MiB.
-- Scattered reads through the page cache aren't paced, and the kernel reads ahead for them. `ReadPace`'s constants were never varied.
-- A node's first catch-up is slower, since it compiles the code and touches its cache's memory for the first time.
+[The comparison](../comparison/README.md#catching-up) has every run. The machine was shared, and these are medians of three unless two figures are given.
+
+| target | figure | | what is in the way |
+| --- | --- | --- | --- |
+| large batches, cold, at Kafka's rate | 559 MB/s against 281 at first, then 579 against 436, and 783 against 962 beside a writer | met, except beside a writer | Both vary by more than that difference. |
+| five groups at Kafka's rate | 2,006 against 2,083 | missed by 1 to 4% | They read from the disk where Kafka's read from memory, since a node caches only 256 MiB. |
+| one partition at Kafka's rate | 526 against 599 | missed by 12 to 28% | The consumer asks for 1 MB at a time, and each fetch waits for a proof of ownership. |
+| 2 core-seconds for a GB | 2.5 for five groups, 3.3 for one consumer, 4.5 for one partition; 20 and 30 for 5,000 topics | missed | These runs last seconds, so the compilers count. Once they are done, a batch of 1 KB still costs 5 µs. |
+| 5,000 topics at 400 MB/s | 80 and 101 | missed; met by four consumers and by Cleave's client | The consumer's thread takes 9.7 core-seconds for a GB, which allows 103 MB/s. |
+| 2 bytes read for each delivered, there | 1.9 and 1.8 | met | |
+| a writer's p99 within 1.5 times, beside large batches | 1.0, and 2.1 in one run over TLS | met without TLS | Not looked into. |
+| the same beside 5,000 topics | 1.3 and 9.0 | missed | Unknown, since a shared machine can't tell. The writer shares a JVM with four consumers. Scattered reads through the page cache aren't paced, and the kernel reads ahead for them. |
+| catch-up-split's bystanders within 1.2 times | 1.30, at `0b0e2b34` | missed | It wasn't run again, and nothing was changed for it. `ReadPace`'s constants were never varied. |
+| its gap of at most 100 ms | 95 ms, in that run | met | |
+
+The gateway still stores and forwards, and copies records through its heap.

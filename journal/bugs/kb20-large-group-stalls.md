@@ -51,4 +51,15 @@ In one run, 25 virtual machines of 4 cores had four members each, beside six nod
 **The longest delay of any record was 2.7 s after the split and 2.3 s after the kill**, and the group didn't rebalance. Each member spent about 0.75 s of CPU on each change. The rest is probably a fetch that waits
 behind the member's Metadata request on one connection, since answers must come in order.
 
+**Beside Kafka.** Java's consumer asks about all of its topics after any refused fetch, even one that names the new owner, so a server can't spare it that. We sent those requests, each about 40,000 topics, to one of three servers.
+The machine was shared, and the waves ran in this order:
+
+| requests at once | Kafka 4.4, seconds until all were answered | Cleave at `09a5a8a3` |
+| --- | --- | --- |
+| 17, which is one node's share among six | 1.38, 0.63, 0.58 | 1.10, 0.59, 0.56 |
+| 1 | 0.22 | 0.25 |
+| 100 | 3.0, 3.1, 3.6 | 1.8, 2.6, 1.7 |
+
+So Kafka answers them no sooner. A profile of the nodes showed no single cost whose removal would shorten the pause by much. We haven't run the whole group through a change of leader on Kafka, so this isn't listed among the clients' faults.
+
 Known issue: a directly connected group with around a hundred members and tens of thousands of topics reads two to three seconds late after a split or a failover.
