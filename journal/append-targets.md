@@ -12,7 +12,7 @@ of earlier builds, most of them shortened, and weren't timed again. The bare ser
 | its server cores | 8 | 15.1, 13.0, 12.7 | The bare server wasn't run. A lone append costs the port 75 µs, or 6 times its system calls. | [Polling](lone-appends.md); [one polling thread](worst-second.md#what-lost); [a longer linger and less inlining](cost-of-an-append.md) | There are 7,200 connections that each carry a lone append, and 24 compilers. Those take 6 cores. |
 | self-relief's worst second | 40 ms | 143, 171 | One core could store 400,000 appends a second without sockets or disks, and the owner is full at 70,000. | [A paced copy, a higher soft limit, less garbage, G1 and earlier compiling](worst-second.md) | The copy and the collection that it sets off share a full core with the appends. Each topic is nine objects to mark. |
 | stock-clients' worst second | 15 ms | 20 | The producer lingers for up to 5 ms. With the 5 above that is 10, so twice. | [Later batches join the gateway's attempt](worst-second.md#the-gateways-one-attempt), with no gain | Ordinary seconds have 14 to 17 ms, and the split adds 2 to 5. |
-| overloaded-split's worst wait | 500 ms | 1,614, 1,147 | The owner is sent about twice what it can take for 2 s before the command, which by calculation is a wait of about 1 s. | [The copy at full speed, and a survey that catches up](worst-second.md#the-survey-before-an-overloaded-split) | That backlog, which only a faster owner would shrink, and then 0.6 to 1.1 s of copying on a full core |
+| overloaded-split's worst wait | 500 ms | 1,614, 1,147 | The owner is sent about twice what it can take for 2 s before the command, which by calculation is a wait of at least 1 s. | [The copy at full speed, and a survey that catches up](worst-second.md#the-survey-before-an-overloaded-split) | That backlog, which only a faster owner would shrink, and then 0.6 to 1.1 s of copying on a full core |
 | stock clients' median for an append, and until a consumer has it | 1.5 and 1.7 ms | 2.6 and 2.3 | The targets are Kafka's times without a sync, and an idle sync adds about 0.3 ms. | [Writes clocked by completions, and a probe in place of a write](append-path.md#proving-ownership-without-a-write) | Two synced copies, and the linger of a quiet log. Kafka with syncs wasn't timed for this. |
 | their median commit | 2.1 ms | 2.0, **met** | | the same | |
 | a small writer's median beside a flood | 40 ms | 18, **met** | | [Turns by bytes, and a smaller window](worst-second.md#a-small-writer-beside-a-flood) | |

@@ -391,7 +391,7 @@ The cut was less even in two runs, and we haven't looked for the cause. The base
 | its pause, ms | 31, 22, 15 | 13, 3.9, 7.1 |
 | server cores | 18.1, 17.2, 16.3 | 15.1, 13.0, 12.7 |
 
-The worst seconds' ranges overlap, and the last pair, on the quietest host, favours 5ad369d. Every second above 20 ms at fd4319f8 was in a burst. [The shortened runs' 47 and 53 ms](worst-second.md#where-it-ended-and-what-is-in-the-way) were too kind.
+The worst seconds' ranges overlap, and the last pair, on the quietest host, favours 5ad369d. At fd4319f8 the hot topics had 21 ms or more only in the bursts. [The shortened runs' 47 and 53 ms](worst-second.md#where-it-ended-and-what-is-in-the-way) were too kind.
 
 | quick-failover | 5ad369d | fd4319f8 |
 | --- | --- | --- |
