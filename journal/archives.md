@@ -82,6 +82,8 @@ Until a topic is kept, a node sends no report, expiry makes no commit, and no re
 | --- | --- | --- | --- |
 | f5989967 | all 2,650,000 appends read back, through a kill | 0.34 s | 3 |
 | f5989967, for 30 s and without the kill | all 2,200,000 read back | 0.22 s | 0 |
+| f7b1e868, without the pace | all 2,650,000 read back, through a kill | 0.35 s | 3 |
 
-In the first run the nodes fell silent one after another, for 2 s each, and the longest wait was 3.2 s. The cause wasn't found. The second run logged the collector, and had no allocation stall and no pause over 45 ms.
-Its profile shows that the sweep is a node's largest cost here, since each round looks at every topic, and at a reclaim age of 40 s one round follows another.
+In both whole runs the nodes fell silent one after another as the clock started, for 2 s each, and the longest waits were 3.2 and 2.5 s. The collector was a wrong guess: its logs show no stall, and no pause over 45 ms.
+At that moment the lab freezes each node in turn, to copy its disk for `disk: old`, and it counts the evictions as false. In the last run the kill cost 1.6 s, and other seconds had a p99 of up to 414 ms.
+The short run's profile shows that the sweep is a node's largest cost here, since each round looks at every topic, and at a reclaim age of 40 s one round follows another.

@@ -21,7 +21,8 @@ A node gives a copy only to one that it knows, so that reaches every holder. Car
 **The first fix also left a way to stop expiry,** which the episode `grown-restore` found. A rewrite that needed a lost node of a topic's index to see what lies in the cut failed for ever. It now goes through the whole tail instead.
 
 **On stock BookKeeper** the original bug was still there. Its metadata isn't restored and says where every ledger is, so the second can't happen. A ledger from before the restore
-that it doesn't list now counts as reclaimed, once the instance id has shown that it is the right BookKeeper.
+that it doesn't list now counts as reclaimed, once the instance id has shown that it is the right BookKeeper. The command above passed with its cluster changed to that engine.
+A first try had no verdict, because the audit stopped looking for advice before the status gave any.
 
 **What can't be decided.** If every node that knew the holders has lost its disk, nothing tells such a ledger from an expired one. The restore says so beforehand.
 
