@@ -81,9 +81,7 @@ public final class GatewayCommand implements Callable<Integer> {
                         address(listen),
                         address(advertise == null ? listen : advertise),
                         Optional.ofNullable(securityDir).map(Keys::new),
-                        small
-                                ? Limits.SMALL
-                                : Limits.forCores(Runtime.getRuntime().availableProcessors())),
+                        Limits.ofThisMachine(small)),
                 metrics == null ? new Address(address(listen).host(), METRICS_PORT) : address(metrics),
                 insecure);
         return ExitCodes.OK;

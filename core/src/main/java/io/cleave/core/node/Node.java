@@ -93,7 +93,7 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         catchUp = new RingFetcher(environment);
         run = environment.random().nextLong();
         advisor = new RelayAdvisor(settings.relayAbove(), environment.clock().nanos());
-        relaySender = new RelaySender(environment.network(), environment.clock(), run);
+        relaySender = new RelaySender(environment.network(), environment.clock(), run, settings.relayBytes());
         relayReceiver = new RelayReceiver(environment.network(), environment.clock(), this);
         nextHeartbeatNanos = environment.clock().nanos();
         heardFromCoordinatorNanos = nextHeartbeatNanos;

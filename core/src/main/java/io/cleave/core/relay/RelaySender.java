@@ -11,28 +11,38 @@ import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.Outcome;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
-/** A relay's side: it gathers clients' requests for each owner, and hands the owner's answers back. */
+/**
+ * A relay's side: it gathers clients' requests for each owner, and hands the owner's answers back.
+ *
+ * <p>An owner that falls behind is sent only as much as it answers, and the rest waits here in order. Giving up on it would have
+ * every client send it the same appends again.
+ */
 public final class RelaySender {
     /** The least time between two messages to one owner. A request after a quiet spell doesn't wait. */
     public static final long LINGER_NANOS = Duration.ofMillis(2).toNanos();
 
     private static final long MAX_GAP_NANOS = Duration.ofMillis(10).toNanos();
 
-    /** Clients give up much sooner, and go directly. This only frees their memory. */
-    private static final long TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+    /** For the oldest unanswered message, from when it became the oldest. Clients then try another way. */
+    private static final long TIMEOUT_NANOS = Duration.ofMillis(600).toNanos();
 
     private static final int FULL_MESSAGE_BYTES = 128 << 10;
-    /** These share the memory of the relay's own clients, whom a stalled owner mustn't hold up. */
-    private static final int MAX_PENDING_BYTES = 4 << 20;
+    /** So many full ones from each of twelve relays fit into what a {@link RelayReceiver} accepts. */
+    private static final int MAX_UNANSWERED_MESSAGES = 16;
     /** What the relay spends on a request besides its batches. */
     private static final int REQUEST_OVERHEAD_BYTES = 1024;
 
@@ -41,49 +51,65 @@ public final class RelaySender {
     /** Requests that travel in one message. */
     private static final class Bundle {
         final List<Pending> pending = new ArrayList<>();
-        final Address owner;
-        long dueAtNanos;
         int bytes;
+    }
 
-        Bundle(Address owner, long dueAtNanos) {
+    /** All that waits for one owner. */
+    private static final class Line {
+        final Address owner;
+        final Deque<Bundle> unsent = new ArrayDeque<>();
+        final NavigableMap<Long, Bundle> unansweredBySequence = new TreeMap<>();
+        long nextMessageAtNanos;
+        long overdueAtNanos;
+
+        Line(Address owner, long nowNanos) {
             this.owner = owner;
-            this.dueAtNanos = dueAtNanos;
+            nextMessageAtNanos = nowNanos;
+        }
+
+        boolean canSend() {
+            return !unsent.isEmpty() && unansweredBySequence.size() < MAX_UNANSWERED_MESSAGES;
         }
     }
 
     private final Network network;
     private final Clock clock;
     private final long sender;
-    /** By the owner's node. An empty one remembers when the next message may go. */
-    private final Map<Integer, Bundle> gathering = new LinkedHashMap<>();
-    /** By sequence number, oldest first. */
-    private final Map<Long, Bundle> unanswered = new LinkedHashMap<>();
-
+    private final int maxPendingBytes;
+    private final Map<Incarnation, Line> lines = new LinkedHashMap<>();
     private long sequence;
     private int pendingBytes;
 
-    /** @param sender a random number */
-    public RelaySender(Network network, Clock clock, long sender) {
+    /**
+     * @param sender a random number
+     * @param maxPendingBytes beyond which requests are refused
+     */
+    public RelaySender(Network network, Clock clock, long sender, int maxPendingBytes) {
         this.network = network;
         this.clock = clock;
         this.sender = sender;
+        this.maxPendingBytes = maxPendingBytes;
     }
 
     public void add(Relayed.Request request, Table table, Consumer<Relaying.Answer> answer) {
         Incarnation owner = Incarnation.ofLog(request.ticket().ownerLog());
-        if (!table.isLive(owner) || pendingBytes >= MAX_PENDING_BYTES || !isSafeToRetry(request)) {
+        if (!table.isLive(owner) || pendingBytes >= maxPendingBytes || !isSafeToRetry(request)) {
             fail(new Pending(request, answer), Outcome.NOT_OWNER);
             return;
         }
         Address address =
                 Objects.requireNonNull(table.member(owner.node())).info().peer();
-        Bundle bundle = gathering.computeIfAbsent(owner.node(), node -> new Bundle(address, clock.nanos()));
+        Line line = lines.computeIfAbsent(owner, absent -> new Line(address, clock.nanos()));
+        if (line.unsent.isEmpty() || line.unsent.getLast().bytes >= FULL_MESSAGE_BYTES) {
+            line.unsent.add(new Bundle());
+        }
+        Bundle bundle = line.unsent.getLast();
         int bytes = REQUEST_OVERHEAD_BYTES + Append.bytesOf(request.appends());
         bundle.pending.add(new Pending(request, answer));
         bundle.bytes += bytes;
         pendingBytes += bytes;
         if (bundle.bytes >= FULL_MESSAGE_BYTES) {
-            gathering.put(owner.node(), send(bundle, address));
+            sendWhatIsDue(line, clock.nanos());
         }
     }
 
@@ -99,57 +125,75 @@ public final class RelaySender {
 
     /** Sends what is due, gives up on what is overdue, and returns when to be called again. */
     public long step() {
-        if (gathering.isEmpty() && unanswered.isEmpty()) {
+        if (lines.isEmpty()) {
             return Long.MAX_VALUE;
         }
         long now = clock.nanos();
-        gathering.values().removeIf(bundle -> bundle.pending.isEmpty() && bundle.dueAtNanos <= now);
-        gathering.replaceAll((node, bundle) -> bundle.dueAtNanos <= now ? send(bundle, bundle.owner) : bundle);
         long wakeAt = Long.MAX_VALUE;
-        for (Bundle bundle : gathering.values()) {
-            wakeAt = Math.min(wakeAt, bundle.dueAtNanos);
-        }
-        for (Iterator<Bundle> oldest = unanswered.values().iterator(); oldest.hasNext(); ) {
-            Bundle bundle = oldest.next();
-            if (bundle.dueAtNanos > now) {
-                return Math.min(wakeAt, bundle.dueAtNanos);
+        for (Iterator<Line> each = lines.values().iterator(); each.hasNext(); ) {
+            Line line = each.next();
+            if (!line.unansweredBySequence.isEmpty() && line.overdueAtNanos <= now) {
+                giveUp(line.unansweredBySequence.values(), Outcome.UNKNOWN);
+                giveUp(line.unsent, Outcome.NOT_OWNER);
             }
-            oldest.remove();
-            pendingBytes -= bundle.bytes;
-            bundle.pending.forEach(pending -> fail(pending, Outcome.UNKNOWN));
+            sendWhatIsDue(line, now);
+            if (line.canSend() || line.nextMessageAtNanos > now) {
+                wakeAt = Math.min(wakeAt, line.nextMessageAtNanos);
+            }
+            if (!line.unansweredBySequence.isEmpty()) {
+                wakeAt = Math.min(wakeAt, line.overdueAtNanos);
+            } else if (line.nextMessageAtNanos <= now) {
+                each.remove();
+            }
         }
         return wakeAt;
     }
 
-    /** Returns the empty bundle that follows it. */
-    private Bundle send(Bundle bundle, Address next) {
-        long now = clock.nanos();
-        bundle.dueAtNanos = now + TIMEOUT_NANOS;
-        unanswered.put(++sequence, bundle);
-        network.send(
-                bundle.owner,
-                new Relayed.Requests(
-                        sender,
-                        sequence,
-                        bundle.pending.stream().map(Pending::request).toList()));
-        return new Bundle(next, now + gapNanos(bundle.owner));
+    private void sendWhatIsDue(Line line, long now) {
+        while (line.canSend()
+                && (line.nextMessageAtNanos <= now || line.unsent.element().bytes >= FULL_MESSAGE_BYTES)) {
+            Bundle bundle = line.unsent.remove();
+            if (line.unansweredBySequence.isEmpty()) {
+                line.overdueAtNanos = now + TIMEOUT_NANOS;
+            }
+            line.unansweredBySequence.put(++sequence, bundle);
+            // An owner that falls behind gets fewer and fuller messages, which is what it needs to catch up.
+            line.nextMessageAtNanos = now + Math.min(LINGER_NANOS * line.unansweredBySequence.size(), MAX_GAP_NANOS);
+            network.send(
+                    line.owner,
+                    new Relayed.Requests(
+                            sender,
+                            sequence,
+                            bundle.pending.stream().map(Pending::request).toList()));
+        }
     }
 
-    /** An owner that falls behind gets fewer and fuller messages, which is what it needs to catch up. */
-    private long gapNanos(Address owner) {
-        long gap = 0;
-        for (Bundle bundle : unanswered.values()) {
-            gap += bundle.owner.equals(owner) ? LINGER_NANOS : 0;
+    private void giveUp(Collection<Bundle> bundles, Outcome outcome) {
+        for (Bundle bundle : bundles) {
+            pendingBytes -= bundle.bytes;
+            bundle.pending.forEach(pending -> fail(pending, outcome));
         }
-        return Math.min(gap, MAX_GAP_NANOS);
+        bundles.clear();
     }
 
     public void receive(Relayed.Answers answers) {
-        Bundle bundle = answers.sender() == sender ? unanswered.get(answers.sequence()) : null;
-        if (bundle == null || answers.results().size() != appendsIn(bundle)) {
+        if (answers.sender() != sender) {
             return;
         }
-        unanswered.remove(answers.sequence());
+        for (Line line : lines.values()) {
+            Bundle bundle = line.unansweredBySequence.get(answers.sequence());
+            if (bundle != null && answers.results().size() == appendsIn(bundle)) {
+                if (answers.sequence() == line.unansweredBySequence.firstKey()) {
+                    line.overdueAtNanos = clock.nanos() + TIMEOUT_NANOS;
+                }
+                line.unansweredBySequence.remove(answers.sequence());
+                handBack(bundle, answers);
+                return;
+            }
+        }
+    }
+
+    private void handBack(Bundle bundle, Relayed.Answers answers) {
         pendingBytes -= bundle.bytes;
         int next = 0;
         for (Pending pending : bundle.pending) {

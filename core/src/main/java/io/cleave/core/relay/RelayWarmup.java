@@ -36,7 +36,7 @@ public final class RelayWarmup implements Clock, RelayReceiver.Owner {
     private final Incarnation owner = new Incarnation(0, 1);
     private final Address address = new Address("warm-up", 1);
     private final Table table = seededTable();
-    private final RelaySender sender = new RelaySender(this::deliver, this, 1);
+    private final RelaySender sender = new RelaySender(this::deliver, this, 1, Integer.MAX_VALUE);
     private final RelayReceiver receiver = new RelayReceiver(this::deliver, this, this);
     private final Queue<Message> inFlight = new ArrayDeque<>();
     private RelayAdvisor advisor = new RelayAdvisor(1, 0);

@@ -130,9 +130,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         self = context.config().nodeInfo();
         clusterId = context.identity()::clusterId;
         listenOn = context.config().address(Setting.KAFKA_PORT);
-        Limits limits = context.config().flag(Setting.SMALL)
-                ? Limits.SMALL
-                : Limits.forCores(Runtime.getRuntime().availableProcessors());
+        Limits limits = Limits.ofThisMachine(context.config().flag(Setting.SMALL));
         tables = context.tables()::current;
         queryThreads = new FairThreads(limits.threads(), "kafka-query");
         aheadThreads = new DefaultEventExecutorGroup(limits.threads(), new DefaultThreadFactory("kafka-ahead", true));

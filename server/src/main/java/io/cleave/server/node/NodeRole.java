@@ -29,6 +29,7 @@ import io.cleave.server.context.ProcessContext;
 import io.cleave.server.kafka.KafkaFront;
 import io.cleave.server.kafka.common.KafkaBatchFormat;
 import io.cleave.server.kafka.memory.AppendGate;
+import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.log.NodeLogs;
 import io.cleave.server.log.WriterWitness;
 import io.cleave.server.metrics.Metric;
@@ -113,7 +114,8 @@ public final class NodeRole implements Monitored, AutoCloseable {
                 new KafkaBatchFormat());
         NodeSettings settings = NodeSettings.of(config.duration(Setting.LOG_LINGER), Retention.DEFAULT.grain())
                 .withMemory(TopicMemory.ofHeap(Runtime.getRuntime().maxMemory()))
-                .withRelayAbove(relayAbove(config));
+                .withRelayAbove(relayAbove(config))
+                .withRelayBytes(Limits.ofThisMachine(config.flag(Setting.SMALL)).relayedRequestBytes());
         node = new Node(info, settings, environment);
         monitor = new NodeMonitor(node, gate);
         endOffsets = new EndOffsets(thread, process.peers(), process.tables()::current);

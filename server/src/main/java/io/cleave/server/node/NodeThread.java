@@ -65,6 +65,10 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
     private final AtomicLong bytesWhileAsleep = new AtomicLong();
     private final Queue<Consumer<Node>> controlTasks = new ConcurrentLinkedQueue<>();
     private final Queue<ClientTask> clientTasks = new ConcurrentLinkedQueue<>();
+
+    /** The gate doesn't hold relays back. In one queue with them, direct writers would find it shut for as long as the node is behind. */
+    private final Queue<Consumer<Node>> relaysTasks = new ConcurrentLinkedQueue<>();
+
     private final EventLoop loop = Sockets.thread("node", false);
 
     /** Whether a turn will come without being asked for. Before the start and after the end, nobody is to ask. */
@@ -100,16 +104,25 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
 
     /** In turn with clients' requests. */
     void postRelayed(Message message, Consumer<Node> task) {
-        postForClient(task, message instanceof Relayed.Requests && gathering ? RelaySender.LINGER_NANOS : 0);
+        if (message instanceof Relayed.Requests) {
+            relaysTasks.add(task);
+            wakeWithin(gathering ? RelaySender.LINGER_NANOS : 0, System.nanoTime());
+        } else {
+            postForClient(task, 0);
+        }
     }
 
     private void postForClient(Consumer<Node> task, long timeoutNanos) {
         postForClient(task, System.nanoTime(), timeoutNanos);
     }
 
-    /** A wake-up costs more than most requests do, so a thread that will wake within that delay is left asleep. */
     private void postForClient(Consumer<Node> task, long now, long timeoutNanos) {
         clientTasks.add(new ClientTask(now, task));
+        wakeWithin(timeoutNanos, now);
+    }
+
+    /** A wake-up costs more than most requests do, so a thread that will wake within that delay is left asleep. */
+    private void wakeWithin(long timeoutNanos, long now) {
         if (timeoutNanos == 0 || wakeAtNanos - now > timeoutNanos) {
             wake();
         }
@@ -125,11 +138,9 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
         if (closed) {
             return;
         }
-        long clientsAt = System.nanoTime() + MAX_NANOS_PER_TICK;
-        while (!controlTasks.isEmpty() && System.nanoTime() < clientsAt) {
-            controlTasks.remove().accept(node);
-        }
+        serve(controlTasks, node);
         serveClients(node);
+        serve(relaysTasks, node);
         long dueAt = node.tick();
         long now = System.nanoTime();
         dueAt = Math.min(dueAt, bulk.update(node.logBacklogBytes(), now));
@@ -141,12 +152,21 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
         bytesWhileAsleep.set(0);
         // Before looking at the queues, so that a task posted in between finds somebody to wake.
         awake.set(false);
-        if (controlTasks.isEmpty() && clientTasks.isEmpty()) {
+        if (clientTasks.isEmpty()) {
             gate.open();
+        }
+        if (controlTasks.isEmpty() && clientTasks.isEmpty() && relaysTasks.isEmpty()) {
             alarm.set(wakeAtNanos);
         } else if (!awake.getAndSet(true)) {
             // Unlike a plain task, this lets the sockets be served first.
             loop.schedule(turn, 0, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private static void serve(Queue<Consumer<Node>> tasks, Node node) {
+        long until = System.nanoTime() + MAX_NANOS_PER_TICK;
+        while (!tasks.isEmpty() && System.nanoTime() < until) {
+            tasks.remove().accept(node);
         }
     }
 

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides where and when appends are sent, and what is sent again. Each topic's order is its {@link PartitionQueue}'s affair. */
 public final class Appender implements Activity {
-    private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+    static final long SILENCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
     /** What an attempt counts as when no answer came, or when the client stopped waiting for one. */
     private static final Errors NO_ANSWER = Errors.NETWORK_EXCEPTION;
@@ -59,6 +59,7 @@ public final class Appender implements Activity {
     /** Those whose owner has named destinations since the ring last changed. */
     private final Set<Outbox> sources = new HashSet<>();
 
+    private final List<RelayWatch> watches = new ArrayList<>();
     private final BackoffQueue<PartitionQueue> resting = new BackoffQueue<>();
     private long ringVersion;
     private int failingNodes;
@@ -137,6 +138,9 @@ public final class Appender implements Activity {
             next = Math.min(next, flush(nonEmpty.get(i), now));
         }
         nonEmpty.removeIf(Outbox::isEmpty);
+        for (int i = 0; i < watches.size(); i++) {
+            next = Math.min(next, watches.get(i).poll(now));
+        }
         return next;
     }
 
@@ -251,7 +255,7 @@ public final class Appender implements Activity {
             return due;
         }
         while (outbox.canSend()) {
-            RelayChoice.Relay via = outbox.hasBacklog() && outbox.transport.isReady(outbox.node)
+            RelayChoice.Relay via = outbox.fillsItsRequests() && outbox.transport.isReady(outbox.node)
                     ? outbox.relays.bypass()
                     : outbox.relays.pick(outbox.transport, now);
             if (via == null && outbox.relays.isChangingRelay(now)) {
@@ -277,10 +281,15 @@ public final class Appender implements Activity {
     }
 
     private void send(Outbox outbox, InFlightRequest flight) {
+        RelayChoice.Relay via = flight.via();
+        RelayWatch watch = via == null ? null : watchFor(outbox.transport, via.node());
         Transport.Reply reply = new Transport.Reply() {
             @Override
             public void answered(ApiMessage response) {
                 long now = clock.nanos();
+                if (watch != null) {
+                    watch.ended(now);
+                }
                 outbox.flightEnded(now - flight.sentAtNanos(), lingerNanos);
                 Relayed.Advice advice = RelayTags.adviceIn(response.unknownTaggedFields());
                 outbox.relays.answered(flight.via(), advice, now);
@@ -300,12 +309,23 @@ public final class Appender implements Activity {
                 answered(new ProduceResponseData());
             }
         };
-        RelayChoice.Relay via = flight.via();
-        if (via == null) {
+        if (watch == null) {
             outbox.transport.send(outbox.node, flight.request(), SILENCE_TIMEOUT_NANOS, reply);
         } else {
-            outbox.transport.toRelays().send(via.node(), flight.request(), SILENCE_TIMEOUT_NANOS, reply);
+            watch.send(flight, reply);
         }
+    }
+
+    private RelayWatch watchFor(Transport direct, int relay) {
+        for (RelayWatch watch : watches) {
+            if (watch.isFor(direct, relay)) {
+                return watch;
+            }
+        }
+        watches.removeIf(RelayWatch::isIdle);
+        RelayWatch watch = new RelayWatch(direct, relay, clock);
+        watches.add(watch);
+        return watch;
     }
 
     private void flightEnded(InFlightRequest flight, ProduceResponseData response) {

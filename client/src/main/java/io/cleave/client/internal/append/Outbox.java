@@ -82,9 +82,9 @@ final class Outbox {
         return !queues.isEmpty() && (backoff.isProbing() ? window.unanswered() == 0 : window.hasRoom());
     }
 
-    /** A relay couldn't make such requests any fuller, and would give up on the busy owner and cause retries. */
-    boolean hasBacklog() {
-        return queues.size() >= BACKLOG_TOPICS;
+    /** A relay couldn't make such requests any fuller. A backlog doesn't count if the owner's slowness made it, for then all clients have one. */
+    boolean fillsItsRequests() {
+        return queues.size() >= BACKLOG_TOPICS && window.isWideOpen();
     }
 
     boolean isWaiting() {
@@ -97,7 +97,9 @@ final class Outbox {
         if (backoff.isProbing()) {
             window.startSlowly();
         }
-        int most = backoff.isProbing() ? MAX_PROBE_TOPICS : window.topicsPerRequest();
+        int most = backoff.isProbing()
+                ? MAX_PROBE_TOPICS
+                : flight.via() == null ? window.topicsPerRequest() : window.topicsPerRelayedRequest();
         for (int left = Math.min(queues.size(), most); left > 0 && bytes < FULL_REQUEST_BYTES; left--) {
             PartitionQueue queue = queues.remove();
             queue.outbox = null;

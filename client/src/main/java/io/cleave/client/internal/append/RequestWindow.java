@@ -16,6 +16,8 @@ final class RequestWindow {
     static final int MAX_TOPICS = 1024;
     /** A request's own cost is small beside that of so many batches. */
     static final int MIN_TOPICS = 32;
+    /** A relay joins small requests up again, and has to hold those of hundreds of clients. */
+    private static final int MIN_RELAYED_TOPICS = 8;
 
     /**
      * Two full requests from each of a thousand clients keep a node busy for longer than they wait before they reconnect
@@ -25,6 +27,7 @@ final class RequestWindow {
 
     private int size = WIDEST;
     private int topicsPerRequest = MAX_TOPICS;
+    private int topicsPerRelayedRequest = MAX_TOPICS;
     private int unanswered;
     private long shortestRoundTripNanos = Long.MAX_VALUE;
 
@@ -38,6 +41,14 @@ final class RequestWindow {
 
     int topicsPerRequest() {
         return topicsPerRequest;
+    }
+
+    int topicsPerRelayedRequest() {
+        return topicsPerRelayedRequest;
+    }
+
+    boolean isWideOpen() {
+        return size == WIDEST;
     }
 
     /** After an outage every client has a backlog, and no round trip yet shows what the node can take. */
@@ -58,6 +69,8 @@ final class RequestWindow {
                 : shortestRoundTripNanos + (tookNanos - shortestRoundTripNanos) / 1024;
         boolean queued = tookNanos > 2 * shortestRoundTripNanos + TOLERATED_QUEUEING_NANOS;
         size = queued ? Math.max(NARROWEST, size / 2) : Math.min(WIDEST, size + 1);
+        topicsPerRelayedRequest =
+                tookNanos > OVERLOADED_NANOS ? MIN_RELAYED_TOPICS : Math.min(MAX_TOPICS, 2 * topicsPerRelayedRequest);
         if (tookNanos > OVERLOADED_NANOS) {
             topicsPerRequest = Math.max(MIN_TOPICS, topicsPerRequest / 2);
         } else if (tookNanos < OVERLOADED_NANOS / 2) {

@@ -20,8 +20,8 @@ final class NodeConnections implements Transport {
 
     /** Failover takes a few times a request's timeout. A socket still silent long after that may be half open. */
     private static final int TIMEOUTS_BEFORE_CLOSING = 16;
-    /** There are other relays, but a silence is as likely to be the owner's, which a new ring ends sooner. */
-    private static final int TIMEOUTS_BEFORE_LEAVING_A_RELAY = 2;
+    /** A relay may hold a request for as long as its ticket lasts. The sender resets one that has stopped much sooner. */
+    private static final int TIMEOUTS_BEFORE_LEAVING_A_RELAY = 32;
 
     /** The search for a newer ring begins this long before an answer is overdue, so that it is in place when heirs are named. */
     private static final long DOUBT_AHEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(150);

@@ -48,7 +48,7 @@ public interface Transport {
     /** A second set of connections, for requests that may be held and would delay those behind them. */
     Transport aside();
 
-    /** A set of connections for requests that are to be relayed. One that stays silent is soon closed. */
+    /** A set of connections for requests that are to be relayed. They may stay silent for longer than others. */
     Transport toRelays();
 
     /** The ring may be out of date. Call it on every poll for as long as that is so. */

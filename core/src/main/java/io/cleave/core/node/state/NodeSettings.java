@@ -13,6 +13,7 @@ import java.time.Duration;
  * @param checkpointAge how old the last checkpoint may get, however little the log grows. A short retention lowers it
  * @param chunkTopics the most topics copied or surveyed at a stretch, which bounds how long appends wait behind it
  * @param relayAbove the appends a second, in small requests, above which writers are sent to relays; 0 is never
+ * @param relayBytes how much it may hold as a relay, for owners that are behind
  * @param lastEpoch after which a transactional producer gets a new id. Only tests lower it
  */
 public record NodeSettings(
@@ -22,6 +23,7 @@ public record NodeSettings(
         int chunkTopics,
         TopicMemory memory,
         int relayAbove,
+        int relayBytes,
         RewriteLimits rewrites,
         int lastEpoch) {
     private static final TopicMemory USUAL_MEMORY = TopicMemory.ofHeap(4L << 30);
@@ -34,6 +36,7 @@ public record NodeSettings(
                 chunkTopics,
                 USUAL_MEMORY,
                 0,
+                4 << 20,
                 RewriteLimits.of(USUAL_MEMORY),
                 ProducerEpoch.LAST_EPOCH);
     }
@@ -50,22 +53,36 @@ public record NodeSettings(
                 chunkTopics,
                 other,
                 relayAbove,
+                relayBytes,
                 RewriteLimits.of(other),
                 lastEpoch);
     }
 
     public NodeSettings withRelayAbove(int requestsPerSecond) {
         return new NodeSettings(
-                linger, checkpointBytes, checkpointAge, chunkTopics, memory, requestsPerSecond, rewrites, lastEpoch);
+                linger,
+                checkpointBytes,
+                checkpointAge,
+                chunkTopics,
+                memory,
+                requestsPerSecond,
+                relayBytes,
+                rewrites,
+                lastEpoch);
+    }
+
+    public NodeSettings withRelayBytes(int bytes) {
+        return new NodeSettings(
+                linger, checkpointBytes, checkpointAge, chunkTopics, memory, relayAbove, bytes, rewrites, lastEpoch);
     }
 
     public NodeSettings withRewrites(RewriteLimits other) {
         return new NodeSettings(
-                linger, checkpointBytes, checkpointAge, chunkTopics, memory, relayAbove, other, lastEpoch);
+                linger, checkpointBytes, checkpointAge, chunkTopics, memory, relayAbove, relayBytes, other, lastEpoch);
     }
 
     public NodeSettings withLastEpoch(int epoch) {
         return new NodeSettings(
-                linger, checkpointBytes, checkpointAge, chunkTopics, memory, relayAbove, rewrites, epoch);
+                linger, checkpointBytes, checkpointAge, chunkTopics, memory, relayAbove, relayBytes, rewrites, epoch);
     }
 }

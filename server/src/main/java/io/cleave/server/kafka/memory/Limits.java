@@ -37,6 +37,15 @@ public record Limits(
         return new Limits(Math.max(1, Math.min(4, cores / 4)), 8192, 64 * MIB, 128 * MIB, 2 * MIB, 1_000_000);
     }
 
+    public static Limits ofThisMachine(boolean small) {
+        return small ? SMALL : forCores(Runtime.getRuntime().availableProcessors());
+    }
+
+    /** Requests that wait for another owner share the memory of the node's own clients, and mustn't hold those up. */
+    public int relayedRequestBytes() {
+        return requestBytes / 4;
+    }
+
     /** For the names in a list of all topics. */
     public int listedNameBytes() {
         return responseBytes / 2;
