@@ -14,11 +14,12 @@ public record Load(
     public static final Load NONE = new Load(0, 0, 0, 0, 0, 0);
 
     // What each costs its owner in CPU time, against an append of one empty record. workloads/extra/calibrate-load
-    // measures them, and journal/measure-of-load.md has its results.
-    private static final double RECORD = 0.15;
+    // measures them. Bytes get the upper end of its results, at which a full 10 Gbit/s link weighs about as much as
+    // a full owner's thread. See journal/measure-of-load.md.
+    private static final double RECORD = 0.07;
     private static final double BATCH = 1 - RECORD;
-    private static final double BYTE_IN = 1.3 / 1000;
-    private static final double BYTE_OUT = 0.5 / 1000;
+    private static final double BYTE_IN = 0.4 / 1000;
+    private static final double BYTE_OUT = 0.1 / 1000;
     private static final double READ = 1.3;
     private static final double GROUP_REQUEST = 20;
 

@@ -72,7 +72,7 @@ final class CutPlanner {
     }
 
     /**
-     * Each part of the load counts by the square of its share of the whole. Where the parts lie in different places, the
+     * Each part of the load counts by the cube of its share of the whole. Where the parts lie in different places, the
      * scarcest is then shared out about as evenly as the total. Topics count for a hundredth, so that where the load leaves a
      * choice, they are shared out too.
      */
@@ -80,9 +80,10 @@ final class CutPlanner {
         double ofSlice = 0;
         double ofWhole = 0;
         for (Load.Part part : Load.Part.values()) {
-            double scarcity = whole.load().cost(part);
+            double cost = whole.load().cost(part);
+            double scarcity = cost * cost;
             ofSlice += scarcity * slice.load().cost(part);
-            ofWhole += scarcity * scarcity;
+            ofWhole += scarcity * cost;
         }
         return ofSlice / ofWhole + 0.01 * slice.topics() / Math.max(1, whole.topics());
     }
