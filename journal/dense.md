@@ -63,7 +63,7 @@ In the fourth, the owner's thread was only 42 to 69% busy, on a machine that its
 - A relay refuses once it has 4 MB unanswered, which is a third of a second of its share. A client also leaves a relay that is silent for 600 ms.
 - After two such failures, or with a backlog of 64 topics, the client goes to the owner itself. So 2,500 clients arrive there just when it can least take their packets.
 
-We haven't tried a cure. A full relay could hold its clients back instead of refusing them, and a backlog could stay with its relay. Ten machines with only the hot partition should be enough to try that.
+Does an owner catch up by itself if relays and clients wait for it? One machine can't say, since packets cost it little. Ten machines with only the hot partition can: `workloads/extra/dense-hot-owner.yaml`.
 
 ## What limits the full size
 
