@@ -1,7 +1,11 @@
 package io.cleave.lab.audit;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.cleave.client.ClientOptions;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.lab.cluster.ServerProcess;
 import io.cleave.server.admin.api.RetentionView;
 import java.time.Duration;
 import java.util.HashSet;
@@ -24,6 +28,7 @@ import org.apache.kafka.common.TopicPartition;
 public final class KeptAudit {
     private static final Pattern LOSS = Pattern.compile(
             "the topic ([-\\w ]+) can't be rewritten: it has lost its records at the offsets \\d+ to (\\d+)");
+    private static final Pattern LOGGED_LOSS = Pattern.compile("(\\d+) to (\\d+)|others before (\\d+)");
 
     private final Stage stage;
     private final Evidence evidence;
@@ -57,6 +62,7 @@ public final class KeptAudit {
         stage.add("shed-restore", () -> restoreAfter(() -> injector.playOnceServing(stage.volumes::shedCopies)));
         stage.add("late-restore", () -> restoreAfter(this::outlastTheReclaimAge));
         stage.add("lossy-restore", () -> writers.whileStill(this::restoreWithLosses));
+        stage.add("grown-restore", () -> writers.whileStill(this::restoreWithoutAnAddedNode));
         stage.playEpisodes(Stage.RETENTION.multipliedBy(2));
 
         stage.setRetention(Stage.RETENTION);
@@ -64,6 +70,31 @@ public final class KeptAudit {
         injector.playOnceServing(injector::restartAll);
         injector.awaitWhole();
         checkCompaction(writers.partitions, readers.readEverything(stage.direct));
+        writers.partitions.forEach(this::checkThatLossesWereLogged);
+    }
+
+    private void checkThatLossesWereLogged(KeptPartition partition) {
+        List<Long> lost = partition.lostToARestore();
+        if (lost.isEmpty()) {
+            return;
+        }
+        String label = PartitionRef.label(partition.name.topic(), partition.name.partition());
+        RangeSet<Long> logged = TreeRangeSet.create();
+        stage.cluster.nodes().stream()
+                .flatMap(node -> node.folder().logged("the kept topic " + label + " has lost").stream())
+                .flatMap(line -> LOGGED_LOSS.matcher(line).results())
+                .forEach(run -> logged.add(
+                        run.group(1) == null
+                                ? Range.lessThan(Long.valueOf(run.group(3)))
+                                : Range.closed(Long.valueOf(run.group(1)), Long.valueOf(run.group(2)))));
+        List<Long> silent =
+                lost.stream().filter(offset -> !logged.contains(offset)).toList();
+        evidence.tell(
+                "%s lost %d records to a restore, and its owners logged %s".formatted(label, lost.size(), logged));
+        if (!silent.isEmpty()) {
+            evidence.complain(
+                    "lost without a word: %d records of %s, from %d on".formatted(silent.size(), label, silent.get(0)));
+        }
     }
 
     /** No checked record is written after the backup, so none may be lost. */
@@ -75,10 +106,33 @@ public final class KeptAudit {
         });
     }
 
-    /** Topics that aren't compacted go on without what is lost. The others may lose only what the status has an operator delete. */
     private void restoreWithLosses() throws Exception {
         writers.allowLossesWhereNotCompacted();
         stage.restores.loseTheStoreAfter(() -> Workers.rest(Stage.RETENTION.toMillis() * 2 / 3));
+        goOnWithLosses();
+    }
+
+    private void restoreWithoutAnAddedNode() throws Exception {
+        writers.allowLossesWhereNotCompacted();
+        int added = stage.cluster.nodes().size();
+        stage.restores.loseTheStoreAfter(() -> {
+            ServerProcess node = injector.addNode();
+            Workers.rest(Stage.RETENTION.toMillis() * 2 / 3);
+            injector.await(
+                    node + " has joined",
+                    () -> !node.folder().logged("joined as").isEmpty());
+        });
+        String advice = "waiting for nodes [%d]".formatted(added);
+        injector.await(
+                "it is " + advice,
+                () -> stage.cluster.admin().status().problems().toString().contains(advice));
+        evidence.tell("  it is %s, which is started".formatted(advice));
+        stage.cluster.node(added).start();
+        goOnWithLosses();
+    }
+
+    /** Topics that aren't compacted go on without what their owners log as lost. The others may lose only what the status has an operator delete. */
+    private void goOnWithLosses() throws Exception {
         AdminSession admin = new AdminSession(stage.gateway);
         Set<TopicPartition> trimmed = new HashSet<>();
         for (int quietLooks = 0; quietLooks < 50; quietLooks++) {
