@@ -265,6 +265,9 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         long wakeAt = Math.min(relaySender.step(), current == null ? Long.MAX_VALUE : current.step());
         long now = environment.clock().nanos();
         if (current != null) {
+            if (relayReceiver.isBehind()) {
+                advisor.keepRelays(now);
+            }
             advisor.tick(now, table, current.state.self);
         }
         if (now >= nextHeartbeatNanos || (current != null && current.hasNews())) {

@@ -45,6 +45,7 @@ public final class RelayReceiver {
 
     private static final long TICKET_LIFE_NANOS = Duration.ofSeconds(10).toNanos();
     private static final int MAX_UNANSWERED_BYTES = 32 << 20;
+    private static final int BEHIND_BYTES = 1 << 20;
 
     private record Heard(long sequence, long atNanos) {}
 
@@ -66,6 +67,10 @@ public final class RelayReceiver {
     /** Call before the topic is deleted, or might be. */
     public void deleting(long hash) {
         putLast(deletedAtByHash, hash, clock.nanos(), Long::longValue);
+    }
+
+    public boolean isBehind() {
+        return unansweredBytes >= BEHIND_BYTES;
     }
 
     public void receive(Address relay, Relayed.Requests message) {

@@ -40,6 +40,11 @@ public final class RelaySender {
     /** For the oldest unanswered message, from when it became the oldest. Clients then try another way. */
     private static final long TIMEOUT_NANOS = Duration.ofMillis(600).toNanos();
 
+    /** An owner that is behind has longer stalls too. It gets this many round trips on top, up to the limit. */
+    private static final int ROUND_TRIPS_OF_GRACE = 4;
+
+    private static final long MAX_GRACE_NANOS = Duration.ofSeconds(3).toNanos();
+
     private static final int FULL_MESSAGE_BYTES = 128 << 10;
     /** So many full ones from each of twelve relays fit into what a {@link RelayReceiver} accepts. */
     private static final int MAX_UNANSWERED_MESSAGES = 16;
@@ -52,6 +57,7 @@ public final class RelaySender {
     private static final class Bundle {
         final List<Pending> pending = new ArrayList<>();
         int bytes;
+        long sentAtNanos;
     }
 
     /** All that waits for one owner. */
@@ -77,6 +83,7 @@ public final class RelaySender {
     private final long sender;
     private final int maxPendingBytes;
     private final Map<Incarnation, Line> lines = new LinkedHashMap<>();
+    private long tableVersion;
     private long sequence;
     private int pendingBytes;
 
@@ -92,6 +99,10 @@ public final class RelaySender {
     }
 
     public void add(Relayed.Request request, Table table, Consumer<Relaying.Answer> answer) {
+        if (table.version() != tableVersion) {
+            tableVersion = table.version();
+            stopWaitingForTheEvicted(table);
+        }
         Incarnation owner = Incarnation.ofLog(request.ticket().ownerLog());
         if (!table.isLive(owner) || pendingBytes >= maxPendingBytes || !isSafeToRetry(request)) {
             fail(new Pending(request, answer), Outcome.NOT_OWNER);
@@ -111,6 +122,15 @@ public final class RelaySender {
         if (bundle.bytes >= FULL_MESSAGE_BYTES) {
             sendWhatIsDue(line, clock.nanos());
         }
+    }
+
+    /** A request for an heir would wait behind theirs, since a connection's answers go in order. */
+    private void stopWaitingForTheEvicted(Table table) {
+        lines.forEach((owner, line) -> {
+            if (!table.isLive(owner)) {
+                line.overdueAtNanos = clock.nanos();
+            }
+        });
     }
 
     /** The owner can recognise a late copy only by its producer's numbering and its ring version. */
@@ -156,6 +176,7 @@ public final class RelaySender {
             if (line.unansweredBySequence.isEmpty()) {
                 line.overdueAtNanos = now + TIMEOUT_NANOS;
             }
+            bundle.sentAtNanos = now;
             line.unansweredBySequence.put(++sequence, bundle);
             // An owner that falls behind gets fewer and fuller messages, which is what it needs to catch up.
             line.nextMessageAtNanos = now + Math.min(LINGER_NANOS * line.unansweredBySequence.size(), MAX_GAP_NANOS);
@@ -184,7 +205,11 @@ public final class RelaySender {
             Bundle bundle = line.unansweredBySequence.get(answers.sequence());
             if (bundle != null && answers.results().size() == appendsIn(bundle)) {
                 if (answers.sequence() == line.unansweredBySequence.firstKey()) {
-                    line.overdueAtNanos = clock.nanos() + TIMEOUT_NANOS;
+                    long now = clock.nanos();
+                    long grace = line.unansweredBySequence.size() < MAX_UNANSWERED_MESSAGES
+                            ? 0
+                            : ROUND_TRIPS_OF_GRACE * (now - bundle.sentAtNanos);
+                    line.overdueAtNanos = now + TIMEOUT_NANOS + Math.min(grace, MAX_GRACE_NANOS);
                 }
                 line.unansweredBySequence.remove(answers.sequence());
                 handBack(bundle, answers);

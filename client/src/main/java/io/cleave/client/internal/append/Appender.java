@@ -292,7 +292,12 @@ public final class Appender implements Activity {
                 }
                 outbox.flightEnded(now - flight.sentAtNanos(), lingerNanos);
                 Relayed.Advice advice = RelayTags.adviceIn(response.unknownTaggedFields());
-                outbox.relays.answered(flight.via(), advice, now);
+                if (flight.via() != null
+                        || !((ProduceResponseData) response).responses().isEmpty()) {
+                    outbox.relays.answered(flight.via(), advice, now);
+                } else {
+                    outbox.relays.directRequestLost();
+                }
                 if (advice != null && !advice.destinations().isEmpty()) {
                     sources.add(outbox);
                 }

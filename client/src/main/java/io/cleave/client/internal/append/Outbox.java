@@ -8,7 +8,6 @@ import java.util.function.Predicate;
 final class Outbox {
     private static final int MAX_PROBE_TOPICS = 4;
     private static final int BACKLOG_TOPICS = 64;
-    private static final int FULL_REQUEST_BYTES = 1 << 20;
     /** One in the entry that the owner is writing, and one in the entry that it is filling. */
     private static final int PROMPT_REQUESTS = 2;
     /** Round trips are counted in lingers. A node is slow beyond the first, and the second bounds the gap. */
@@ -97,10 +96,11 @@ final class Outbox {
         if (backoff.isProbing()) {
             window.startSlowly();
         }
-        int most = backoff.isProbing()
-                ? MAX_PROBE_TOPICS
-                : flight.via() == null ? window.topicsPerRequest() : window.topicsPerRelayedRequest();
-        for (int left = Math.min(queues.size(), most); left > 0 && bytes < FULL_REQUEST_BYTES; left--) {
+        int most = backoff.isProbing() ? MAX_PROBE_TOPICS : window.topicsPerRequest();
+        // Sent directly, a request to an owner that has relays is mainly for its advice, and a large one would wait its
+        // turn.
+        int full = relays.areAdvised() ? window.bytesPerRelayedRequest() : RequestWindow.MAX_BYTES;
+        for (int left = Math.min(queues.size(), most); left > 0 && bytes < full; left--) {
             PartitionQueue queue = queues.remove();
             queue.outbox = null;
             if (queue.canSend()) {

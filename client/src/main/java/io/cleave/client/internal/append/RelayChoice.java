@@ -90,6 +90,17 @@ final class RelayChoice {
         }
     }
 
+    /** The advice stands. The ordinary watch on the owner's connection takes over the doubt. */
+    void directRequestLost() {
+        failures = 0;
+        chosen = NONE;
+    }
+
+    /** Whether the owner named relays when it last answered. */
+    boolean areAdvised() {
+        return !advice.relays().isEmpty();
+    }
+
     private void choose(long nowNanos) {
         chosen = NONE;
         chosenAtNanos = nowNanos;

@@ -16,8 +16,10 @@ final class RequestWindow {
     static final int MAX_TOPICS = 1024;
     /** A request's own cost is small beside that of so many batches. */
     static final int MIN_TOPICS = 32;
+
+    static final int MAX_BYTES = 1 << 20;
     /** A relay joins small requests up again, and has to hold those of hundreds of clients. */
-    private static final int MIN_RELAYED_TOPICS = 8;
+    private static final int MIN_RELAYED_BYTES = 4 << 10;
 
     /**
      * Two full requests from each of a thousand clients keep a node busy for longer than they wait before they reconnect
@@ -27,7 +29,7 @@ final class RequestWindow {
 
     private int size = WIDEST;
     private int topicsPerRequest = MAX_TOPICS;
-    private int topicsPerRelayedRequest = MAX_TOPICS;
+    private int bytesPerRelayedRequest = MAX_BYTES;
     private int unanswered;
     private long shortestRoundTripNanos = Long.MAX_VALUE;
 
@@ -43,8 +45,8 @@ final class RequestWindow {
         return topicsPerRequest;
     }
 
-    int topicsPerRelayedRequest() {
-        return topicsPerRelayedRequest;
+    int bytesPerRelayedRequest() {
+        return bytesPerRelayedRequest;
     }
 
     boolean isWideOpen() {
@@ -69,8 +71,9 @@ final class RequestWindow {
                 : shortestRoundTripNanos + (tookNanos - shortestRoundTripNanos) / 1024;
         boolean queued = tookNanos > 2 * shortestRoundTripNanos + TOLERATED_QUEUEING_NANOS;
         size = queued ? Math.max(NARROWEST, size / 2) : Math.min(WIDEST, size + 1);
-        topicsPerRelayedRequest =
-                tookNanos > OVERLOADED_NANOS ? MIN_RELAYED_TOPICS : Math.min(MAX_TOPICS, 2 * topicsPerRelayedRequest);
+        bytesPerRelayedRequest = tookNanos > OVERLOADED_NANOS
+                ? MIN_RELAYED_BYTES
+                : Math.min(MAX_BYTES, bytesPerRelayedRequest + (queued ? MIN_RELAYED_BYTES : bytesPerRelayedRequest));
         if (tookNanos > OVERLOADED_NANOS) {
             topicsPerRequest = Math.max(MIN_TOPICS, topicsPerRequest / 2);
         } else if (tookNanos < OVERLOADED_NANOS / 2) {
