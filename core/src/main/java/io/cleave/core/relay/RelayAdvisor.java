@@ -42,9 +42,6 @@ public final class RelayAdvisor {
     /** A request with more appends than this is well enough gathered already. */
     private static final int MAX_COUNTED_APPENDS = 8;
 
-    /** Below the limit, a relay gathers so many requests only if they have had to wait. */
-    private static final int CROWDED_MESSAGE = 16;
-
     private static final int MAX_DESTINATIONS = 8;
 
     private static final long PERIOD_NANOS = Duration.ofMillis(50).toNanos();
@@ -114,9 +111,6 @@ public final class RelayAdvisor {
 
     /** Relayed appends that this node never asked for have followed their topics from a hot source. */
     public void relayHeard(Relayed.Requests message, long nowNanos, Table table, Incarnation self) {
-        if (message.requests().size() >= CROWDED_MESSAGE) {
-            keepRelays(nowNanos);
-        }
         if (!busy && relayAbove > 0 && nowNanos - busyUntilNanos > COOLDOWN_NANOS) {
             // This node's own few appends lie in other ranges, and would outvote the first message's.
             sampled = 0;

@@ -69,6 +69,23 @@ class RelayAdvisorTest {
         assertThat(destination.advice().relays()).isEqualTo(relaysFor(1000, 45_000, 1));
     }
 
+    @Test
+    void anOwnerKeepsItsRelaysWhileItIsBehindHoweverFewRequestsItTakes() {
+        Table table = RelayWarmup.seededTable();
+        RelayAdvisor advisor = new RelayAdvisor(10_000, 0);
+        for (int i = 0; i < 3000; i++) {
+            advisor.count(List.of(append(1, i)));
+        }
+        advisor.tick(50_000_000, table, SELF);
+
+        advisor.keepRelays(5_000_000_000L);
+        advisor.tick(5_000_000_000L, table, SELF);
+        assertThat(advisor.advice().relays()).hasSize(12);
+
+        advisor.tick(8_000_000_000L, table, SELF);
+        assertThat(advisor.advice().relays()).isEmpty();
+    }
+
     private static Append append(long hash, int writer) {
         return new Append("t", hash, writer, 0, 0, 1, 0, ByteBuffer.allocate(0));
     }

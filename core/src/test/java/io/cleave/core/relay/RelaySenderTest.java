@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.Clock;
 import io.cleave.core.protocol.Relayed;
+import io.cleave.core.table.Change;
+import io.cleave.core.table.Commit;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
@@ -77,11 +80,28 @@ class RelaySenderTest implements Clock {
         assertThat(backlog.outcomes).isEmpty();
     }
 
+    @Test
+    void anOwnerThatIsBehindMayStallForLongerButNotOnceItIsEvicted() {
+        Backlog backlog = new Backlog(30);
+        backlog.pass(400);
+        backlog.answer(0);
+        backlog.pass(1500);
+        assertThat(backlog.outcomes).containsExactly(Outcome.OK);
+
+        Member owner = backlog.table.member(0);
+        Change eviction = new Change.PutMember(new Member(owner.info(), 0, owner.incarnation(), false, false));
+        backlog.table = backlog.table.apply(new Commit(2, 1, 0, 0, 0, "", "", List.of(eviction)));
+        backlog.add(1);
+        backlog.pass(0);
+
+        assertThat(backlog.outcomes).hasSize(31);
+    }
+
     /** A relay with room for 32 requests, each of which fills a message. */
     private final class Backlog {
         final List<Relayed.Requests> sent = new ArrayList<>();
         final List<Outcome> outcomes = new ArrayList<>();
-        final Table table = RelayWarmup.seededTable();
+        Table table = RelayWarmup.seededTable();
         final RelaySender sender = new RelaySender(
                 (to, message) -> sent.add((Relayed.Requests) message), RelaySenderTest.this, 1, 4 << 20);
 

@@ -97,8 +97,7 @@ final class Outbox {
             window.startSlowly();
         }
         int most = backoff.isProbing() ? MAX_PROBE_TOPICS : window.topicsPerRequest();
-        // Sent directly, a request to an owner that has relays is mainly for its advice, and a large one would wait its
-        // turn.
+        // Direct ones too: they are mainly for fresh advice, and a large one would wait its turn.
         int full = relays.areAdvised() ? window.bytesPerRelayedRequest() : RequestWindow.MAX_BYTES;
         for (int left = Math.min(queues.size(), most); left > 0 && bytes < full; left--) {
             PartitionQueue queue = queues.remove();

@@ -54,6 +54,23 @@ class RelayChoiceTest {
     }
 
     @Test
+    void aSlowOwnerThatHasRelaysIsNotSentTheBacklogDirectly() {
+        for (int topic = 0; topic < 40; topic++) {
+            writer.append("topic-" + topic, 5000);
+        }
+        for (int failures = 0; failures < 3; failures++) {
+            writer.pass(Duration.ofMillis(100));
+            writer.pass(Duration.ofMillis(600));
+            TO_RELAYS.forEach(network::disconnect);
+            network.disconnect(0);
+        }
+        writer.pass(Duration.ofSeconds(1));
+        network.roundTrip(0);
+
+        assertThat(writer.unfinished).isEqualTo(39);
+    }
+
+    @Test
     void oldAdviceIsNotFollowed() {
         writer.pass(Duration.ofSeconds(3));
         Written append = writer.append("a");
