@@ -18,22 +18,22 @@ All copies share one disk there, which wrote 440 MB a second, and the host withh
 The machines were virtual, and all traffic went through tunnels that use their own cores. The workload was unchanged, and the first two runs had the flight recorder on. The commits differ in other work too. Each column is one run, on another set of machines,
 so the columns can't give any one change's gain. Hosts took up to half of a single machine's CPU. Every run kept every promise, read back all its 52.5 million appends, and evicted no node.
 
-| | limit | `8474038c` | `a1bc21d5` | `b4be3ede` | `16672fde` |
-| --- | ---: | ---: | ---: | ---: | ---: |
-| has these of the fixes below | | none | 1 to 3 | 1 to 5 | all |
-| load machines, and their cores | | 11 of 8 | 11 of 8 | 23 of 4 | 23 of 4 |
-| worst one-second p99, s | 0.1 | **15.0** | **3.1** | **43.3** | **22.3** |
-| worst wait, s | 1 | **38** | **27** | **64** | **37** |
-| median wait, ms | | 76 | 30 | 43 | 55 |
-| the hot topics' median as the clock started, ms | | 4,194 | 34 | 6,619 | 11,665 |
-| the same in the last second | | 82 | 28 | 54 | 53 |
-| split, s | 5 | 4.0 | 2.2 | **7.3** | 2.6 |
-| largest child's share | 0.35 | 0.29 | 0.27 | 0.26 | 0.27 |
-| other topics' p99, after over before | 1.2 | 1.05 | **12.5** | 0.90 | 0.13 |
-| attempts refused or unanswered, millions | | 6.5 | 0.2 | 10.9 | 10.2 |
-| server cores | | 59 | 48 | 50 | 50 |
+| | limit | `8474038c` | `a1bc21d5` | `b4be3ede` | `16672fde` | `3c3461bc` |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| has these of the fixes below | | none | 1 to 3 | 1 to 5 | 1 to 6 | also [the slow owner's](slow-owner.md) |
+| load machines, and their cores | | 11 of 8 | 11 of 8 | 23 of 4 | 23 of 4 | 23 of 4 |
+| worst one-second p99, s | 0.1 | **15.0** | **3.1** | **43.3** | **22.3** | **18.6** |
+| worst wait, s | 1 | **38** | **27** | **64** | **37** | **37** |
+| median wait, ms | | 76 | 30 | 43 | 55 | 27 |
+| the hot topics' median as the clock started, ms | | 4,194 | 34 | 6,619 | 11,665 | 10,682 |
+| the same in the last second | | 82 | 28 | 54 | 53 | 69 |
+| split, s | 5 | 4.0 | 2.2 | **7.3** | 2.6 | **6.1** |
+| largest child's share | 0.35 | 0.29 | 0.27 | 0.26 | 0.27 | 0.27 |
+| other topics' p99, after over before | 1.2 | 1.05 | **12.5** | 0.90 | 0.13 | 0.08 |
+| attempts refused or unanswered, millions | | 6.5 | 0.2 | 10.9 | 10.2 | 0.26 |
+| server cores | | 59 | 48 | 50 | 50 | 42 |
 
-**No run met the limits on waits.** These machines couldn't: in each set, a bare packet between some neighbours took over 100 ms in an average second. But waits of half a minute are ours.
+**No run met the limits on waits.** In the first four sets, a bare packet between some neighbours took over 100 ms in an average second, and in the last over 50. But that doesn't explain waits of half a minute.
 
 ## What broke first
 
@@ -57,13 +57,14 @@ That machine was the whole tail after the split, so later runs had twice as many
 
 ## What still breaks
 
-**A hot owner that has fallen behind stays behind until it is split.** The traffic begins at its full rate, on cold JVMs, and in three runs of four the hot topics never recovered from that.
-In the fourth, the owner's thread was only 42 to 69% busy, on a machine that its host left alone. In the third, it was sent twice as many attempts as there were appends, and stored fewer than were due. By the code, it goes like this:
+In three of the first four runs, the hot owner fell behind at the cold start and stayed there, with millions of attempts repeated. [That has been mended](slow-owner.md), and the last run repeated one append in 200.
 
-- A relay refuses once it has 4 MB unanswered, which is a third of a second of its share. A client also leaves a relay that is silent for 600 ms.
-- After two such failures, or with a backlog of 64 topics, the client goes to the owner itself. So 2,500 clients arrive there just when it can least take their packets.
+**It missed all the same, because its owner was too slow.** The host took 25 to 38% of that machine's CPU. The owner was due 113,000 appends a second, and the cluster fell short by about 22,000 in each second until the split.
+The backlog was gone 15 s after that. So this workload asks of one owner about all that such a machine can do, and the machine that it draws decides the result.
 
-Does an owner catch up by itself if relays and clients wait for it? One machine can't say, since packets cost it little. Ten machines with only the hot partition can: `workloads/extra/dense-hot-owner.yaml`.
+- Writers don't wait equally. While the median wait was 11 s, the p99 was 36 s. Each gets the same window, and they differ in load.
+- Some hot appends waited 4 s in the 55th second, long after the split. We don't know why.
+- One ordinary node took and dismissed relays every two seconds during the warm-up.
 
 ## What limits the full size
 
@@ -71,7 +72,7 @@ This is arithmetic from the runs above. An ordinary node has the same appends, b
 
 | | at this size | at full size | its limit |
 | --- | --- | --- | --- |
-| a partition with a fifth of the traffic | 100,000 appends a second | 400,000, on a million topics | **One owner.** Its thread would be full at 150,000 a second on these machines, and its relays give way sooner |
+| a partition with a fifth of the traffic | 100,000 appends a second | 400,000, on a million topics | **One owner.** Its thread would be full at 150,000 a second on these machines |
 | relayed appends for each of 12 relays | 8,000 a second | 33,000 | A tunnel's thread, at about 50,000 requests. A split's children keep their parent's relays, so splitting doesn't help those |
 | producers, and so connections at each node | 2,500 | 10,000 | A node accepts 8,192, so it needs gateways. Each producer then sends a node under two appends a second, so none share a request |
 | bytes that the busiest disk takes | 110 MB a second, against a mean of 40 | about 300 for the hot log's three | A log's bookies are drawn at random. In 100 s, disks got from 3 MB to 10.9 GB |

@@ -78,4 +78,18 @@ An archive of the classes that an earlier run used (`-XX:ArchiveClassesAtExit`) 
 `steady` and `reshuffled` each ran once on real processes, side by side on a crowded machine, at `93f42616`. **Neither made a move**, and both kept every promise.
 The busiest node had 1.08 to 1.25 times the mean in the first. In the second it had over 1.3 in half of the seconds, and up to 1.8, so a plain threshold would have acted all the time.
 
-`even-after-new-node` and `even-after-restarts` have run only in the simulator's form.
+## Every target
+
+Each figure is one run on real processes, and every run kept every promise. Those at `97ca0770` have [today's weights](measure-of-load.md#the-weights), and ran on a crowded machine. The others of `workloads/relief` weren't repeated with them.
+
+| workload | target | result | commit |
+| --- | --- | --- | --- |
+| `hot-by-appends`, `hot-by-bytes`, `hot-by-readers` | no child has over 60% of that | 56.5%, 50.0%, 51.5% | `97ca0770` |
+| `even-after-restarts` | at most 1.3 times the mean after a minute | 1.14, and even after 4 s | `97ca0770` |
+| `even-after-new-node` | the same | 1.21, and even after 8 s. With the old weights, 1.24 and 25 s | `97ca0770`, `b5434b01` |
+| `even-after-failover` | the same | 1.23, by the lab's earlier figure | not recorded |
+| `rolling-restart` | a worst wait of 100 ms, and no group rebalances | 73 ms, and none | `8507bddb` |
+| `growth` | even in 15 s | 9 s | `8507bddb` |
+| `steady`, `reshuffled` | no needless move in ten minutes | no move | `93f42616` |
+| [`dense`](dense.md) | a worst second of 100 ms, a worst wait of 1 s, a split in 5 s | **missed: 18.6 s, 37 s and 6.1 s** | `3c3461bc` |
+| four times `dense` | it works | **not run.** [One owner limits it](dense.md#what-limits-the-full-size): a fifth of the traffic is three to four times what that can take | |

@@ -39,7 +39,7 @@ that some rounds came out negative, so the weights were left alone.
 
 It has since run once on an idle 32-core machine, at `06406e90`. We had expected reads and groups to be underrated. Instead everything but a batch is overrated.
 
-| part | microseconds, in three rounds | median, against a batch | the same on a busy machine that day | in use |
+| part | microseconds, in three rounds | median, against a batch | the same on a busy machine that day | in use then |
 | --- | --- | ---: | ---: | ---: |
 | a batch of one record | 18.4, 18.6, 18.8 | 1 | 1 | 1 |
 | a further record | 0.9, 1.2, 1.4 | 0.06 | 0.08 | 0.15 |
@@ -49,13 +49,17 @@ It has since run once on an idle 32-core machine, at `06406e90`. We had expected
 | a commit | 237, 260, 261 | 14 | 27 | 20 |
 
 A batch cost twice as much as on the busy machine, probably because fewer share a wake-up. So no weight is good to better than a factor of two, and those of reads and groups lie within that.
-**Further records count about twice what they cost, bytes in 2.5 to 4 times, and bytes out at least five times.** The weights haven't been changed yet, since `hot-by-bytes` and `hot-by-readers` would have to be run again.
-CPU alone may also be the wrong guide for bytes: at 0.02, readers that fill a 10 Gbit/s link would weigh as much as 25,000 empty appends a second.
+**Further records count about twice what they cost, bytes in 2.5 to 4 times, and bytes out at least five times.**
+
+A further record now counts 0.07, 1,000 bytes in 0.4, and 1,000 bytes out 0.1. CPU alone would be the wrong guide for bytes: at 0.02, readers that fill a 10 Gbit/s link would weigh only 25,000.
+An owner's thread is full at about 150,000. At 0.1, that link weighs 125,000. A byte in leaves again in three copies, so about 400 MB a second fill the link, and those weigh 160,000.
 
 ## The cut
 
-Halving the total doesn't halve what is scarce. If bytes are 70% of the load and lie apart from the appends, an even cut gives one child 71% of the bytes. So each part counts by the square of its share.
+Halving the total doesn't halve what is scarce. If bytes are 70% of the load and lie apart from the appends, an even cut gives one child 71% of the bytes. So each part counted by the square of its share.
 In that example one child then has 59% of the bytes, and the other 59% of the total.
+
+With the lighter weights, the test of 100 MB a second among 20,000 small appends left one child 59% of the bytes, against its limit of 55. Parts now count by the cube, which meets it.
 
 ## What went wrong
 
@@ -68,10 +72,10 @@ In that example one child then has 59% of the bytes, and the other 59% of the to
 
 Each of these workloads in `workloads/relief` ran once, on a crowded machine. `busiest` chose the right partition in all three.
 
-| hot by | the larger child's share of that | the largest share of the appends |
-| --- | ---: | ---: |
-| bytes | 0.501 | 0.88 |
-| readers | 0.503 | 0.88 |
-| appends, of which one topic has about 15% | 0.581 | |
+| hot by | the larger child's share of that, at first | with the new weights, at `97ca0770` | the largest share of the appends |
+| --- | ---: | ---: | ---: |
+| bytes | 0.501 | 0.500 | 0.88 |
+| readers | 0.503 | 0.515 | 0.88 |
+| appends, of which one topic has about 15% | 0.581 | 0.565 | |
 
 In the case that began this, the larger child now has 50.3% of the bytes.

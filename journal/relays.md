@@ -75,4 +75,4 @@ every 300 µs instead. In four alternated pairs on 8-core VMs the client used 4%
 
 ## What was left
 
-The destination's first second was still the worst. [A later entry](cold-destination.md) follows that up.
+The destination's first second was still the worst. [A later entry](cold-destination.md) follows that up, and [another](slow-owner.md) makes relays wait for an owner that is behind.

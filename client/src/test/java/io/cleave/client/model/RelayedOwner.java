@@ -25,6 +25,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -105,7 +106,7 @@ public final class RelayedOwner {
                 new Relayed.Answers(message.sender(), message.sequence(), results, List.of(), Relayed.Advice.DIRECT);
         serve(exchanges, () -> {
             if (!frozen.contains(relay)) {
-                relays.get(relay).receive(answers);
+                Objects.requireNonNull(relays.get(relay)).receive(answers);
             }
         });
     }
@@ -161,7 +162,7 @@ public final class RelayedOwner {
             } else {
                 Relayed.Request passed = new Relayed.Request(1, TICKET, batches());
                 relayed.put(passed, this);
-                relays.get(node).add(passed, table, answer -> {
+                Objects.requireNonNull(relays.get(node)).add(passed, table, answer -> {
                     failed = answer.advice() == null;
                     finish();
                 });
@@ -208,8 +209,9 @@ public final class RelayedOwner {
 
         @Override
         public void reset(int node) {
-            connections.get(node).forEach(exchange -> deliveries.add(exchange.reply::lost));
-            connections.get(node).clear();
+            Queue<Exchange> connection = Objects.requireNonNull(connections.get(node));
+            connection.forEach(exchange -> deliveries.add(exchange.reply::lost));
+            connection.clear();
         }
 
         @Override

@@ -15,6 +15,7 @@ import io.cleave.core.topic.Outcome;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 class RelaySenderTest implements Clock {
@@ -88,7 +89,7 @@ class RelaySenderTest implements Clock {
         backlog.pass(1500);
         assertThat(backlog.outcomes).containsExactly(Outcome.OK);
 
-        Member owner = backlog.table.member(0);
+        Member owner = Objects.requireNonNull(backlog.table.member(0));
         Change eviction = new Change.PutMember(new Member(owner.info(), 0, owner.incarnation(), false, false));
         backlog.table = backlog.table.apply(new Commit(2, 1, 0, 0, 0, "", "", List.of(eviction)));
         backlog.add(1);
