@@ -62,7 +62,7 @@ In three of the first four runs, the hot owner fell behind at the cold start and
 **It missed all the same, because its owner was too slow.** The host took 25 to 38% of that machine's CPU. The owner was due 113,000 appends a second, and the cluster fell short by about 22,000 in each second until the split.
 The backlog was gone 15 s after that. So this workload asks of one owner about all that such a machine can do, and the machine that it draws decides the result.
 
-- Writers don't wait equally. While the median wait was 11 s, the p99 was 36 s. Each gets the same window, and they differ in load.
+- Writers don't wait equally. While the median wait was 11 s, the p99 was 36 s. That is probably because each gets the same window, whatever its load.
 - Some hot appends waited 4 s in the 55th second, long after the split. We don't know why.
 - One ordinary node took and dismissed relays every two seconds during the warm-up.
 
