@@ -52,3 +52,18 @@ after 5.4 s, its join included, and none twice. A third of the nodes' CPU went t
 
 The guess that fewer and fuller messages would save CPU was wrong. The feed adds 16 to 25 ms to the writers' worst second. The generator is late by far more than the limit, perhaps through its collector, so that must be mended
 before the tail says anything about the servers. The median alone nearly uses up the limit.
+
+**The generator's collector was a wrong guess.** Commit cd6abc4b gave it a concurrent one, and has been taken back. On an idle machine, with the servers of 9802c976, all three runs kept every promise.
+
+| workload | core-seconds withheld by the host | worst second from the split on, for writers and readers, ms | median, ms | server cores |
+| --- | ---: | --- | ---: | ---: |
+| stock-hot-split, cut to 32 s | 198 | 12,255 and 12,321 | 59 | 15 |
+| the same | 47 | 922 and 942 | 47 | not recorded |
+| gateway-failover | 110 | 651 and 623 | 38 | 16.4 |
+
+In the second run the slowest appends spent at most 3 ms in the generator, so the wait is the servers'. The first and the third left their warm-up 17 and 3.9 s behind, and caught up by 0.2 to 0.8 s a second.
+The faults of the third cost 676 and 528 ms, and no rebalance, but that backlog made it **miss** its limit of 1 s.
+
+So 50,000 records a second is close to what this design carries when nine tenths go to one owner. A record costs that owner four errands or lookups: the promise, the piece, the offer and the receipt.
+A profile, taken on a busy machine, is flat: the compiler has 23% of the nodes' CPU, the node's thread 18%, the bookies' writes 10% and the peers' thread 9%. No small change is left.
+Three larger ones are untried: promises that last for a while, one receipt for an offer instead of one for each member, and offers built from the pieces in hand instead of from the log.
