@@ -40,12 +40,41 @@ We kept the two broker settings. The first seems to take about a second off, and
 backoff showed no gain, so it stays at its default. The first comparison had neither setting, so it may have overstated Kafka's
 latency by a second or so.
 
+## The third comparison
+
+The page's runs are of fd4319f8. There was time for only two rounds. The host withheld 894 and 3 core-seconds from the peers' rounds, and 1 and 28 from Cleave's, so the page sets the peers' better run against Cleave's worse figures.
+That run of the peers agrees with the second comparison. **Cleave's splits have become rougher since then, and we haven't found out why.** With its own client the worst second rose from 15 to 27 or 28 ms, while the median and the
+p99 before the split halved. The two builds weren't timed alternately.
+
+## The second comparison
+
+| round | trial | worst second's p99 | worst latency | done, s | median before | p99 before | cores | topics moved | appends |
+| ---: | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 1 | `kafka`, election | 2,963 | 3,172 | 3.04 | 25.2 | 63.3 | 19.3 | 2,500 | 725,000 |
+| 1 | `kafka`, reassignment | 2,802 | 3,012 | 6.75 | 51.1 | 132.3 | 20.2 | 2,500 | the same trial |
+| 1 | `pulsar` | 10,471 | 11,237 | 12.59 | 1.9 | 2.7 | 14.6 | 25,110 | 440,000 |
+| 1 | `cleave-stock` | 119.2 | 203.7 | 0.37 | 5.4 | 11.3 | 1.7 | 2,499 | 225,000 |
+| 1 | `cleave-gateway` | 39.9 | 48.6 | 0.31 | 8.5 | 21.1 | 1.8 | 2,499 | 225,000 |
+| 1 | `cleave` | 15.0 | 31.9 | 0.34 | 4.6 | 7.7 | 1.9 | 22,856 | 270,000 |
+| 2 | `kafka`, election | 2,555 | 2,710 | 2.39 | 36.1 | 68.8 | 19.6 | 2,500 | 735,000 |
+| 2 | `kafka`, reassignment | 2,825 | 2,893 | 8.11 | 46.8 | 128.1 | 19.5 | 2,500 | the same trial |
+| 2 | `pulsar` | 12,577 | 12,803 | 14.39 | 1.8 | 2.6 | 14.3 | 25,110 | 460,000 |
+| 2 | `cleave-stock` | 88.7 | 148.2 | 0.30 | 6.1 | 11.0 | 1.8 | 2,499 | 225,000 |
+| 2 | `cleave-gateway` | 40.7 | 49.8 | 0.28 | 8.0 | 17.3 | 1.9 | 2,499 | 225,000 |
+| 2 | `cleave` | 14.0 | 32.4 | 0.35 | 4.6 | 8.9 | 1.9 | 22,856 | 270,000 |
+| 3 | `kafka`, election | 2,002 | 2,156 | 1.69 | 38.7 | 66.2 | 20.2 | 2,500 | 695,000 |
+| 3 | `kafka`, reassignment | 2,589 | 2,845 | 5.99 | 47.3 | 129.7 | 19.2 | 2,500 | the same trial |
+| 3 | `pulsar` | 13,802 | 14,017 | 15.45 | 1.9 | 2.7 | 14.2 | 25,110 | 470,000 |
+| 3 | `cleave-stock` | 121.2 | 170.6 | 0.32 | 6.5 | 12.4 | 1.8 | 2,499 | 225,000 |
+| 3 | `cleave-gateway` | 58.2 | 69.9 | 0.34 | 7.3 | 15.1 | 2.0 | 2,499 | 225,000 |
+| 3 | `cleave` | 18.2 | 37.1 | 0.38 | 4.6 | 9.4 | 1.8 | 22,856 | 270,000 |
+
 ## What changed in the results
 
-The page's runs are of commit `1c46da1`. After it, and before the release, the JVM's compiler and collector threads got a lower priority, and relays
+The second comparison's runs are of commit `1c46da1`. After it, and before the release, the JVM's compiler and collector threads got a lower priority, and relays
 were turned off for clusters on loopback. The trials weren't repeated with those changes.
 
-| median worst latency | the first comparison | now |
+| median worst latency | the first comparison | the second |
 | --- | ---: | ---: |
 | Kafka, reassignment | 6,223 ms | 2,893 ms |
 | Kafka, election | | 2,710 ms |
