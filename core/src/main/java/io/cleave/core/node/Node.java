@@ -93,7 +93,7 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         catchUp = new RingFetcher(environment);
         run = environment.random().nextLong();
         advisor = new RelayAdvisor(settings.relayAbove(), environment.clock().nanos());
-        relaySender = new RelaySender(environment.network(), environment.clock(), run);
+        relaySender = new RelaySender(environment.network(), environment.clock(), run, settings.relayBytes());
         relayReceiver = new RelayReceiver(environment.network(), environment.clock(), this);
         nextHeartbeatNanos = environment.clock().nanos();
         heardFromCoordinatorNanos = nextHeartbeatNanos;
@@ -265,6 +265,9 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         long wakeAt = Math.min(relaySender.step(), current == null ? Long.MAX_VALUE : current.step());
         long now = environment.clock().nanos();
         if (current != null) {
+            if (relayReceiver.isBehind()) {
+                advisor.keepRelays(now);
+            }
             advisor.tick(now, table, current.state.self);
         }
         if (now >= nextHeartbeatNanos || (current != null && current.hasNews())) {

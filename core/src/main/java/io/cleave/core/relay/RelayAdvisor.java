@@ -120,6 +120,13 @@ public final class RelayAdvisor {
         }
     }
 
+    /** An owner that is behind takes few requests, however many are waiting, and needs its relays most. */
+    public void keepRelays(long nowNanos) {
+        if (busy) {
+            busyUntilNanos = nowNanos + COOLDOWN_NANOS;
+        }
+    }
+
     public void tick(long nowNanos, Table table, Incarnation self) {
         if (nowNanos - periodStartNanos < PERIOD_NANOS) {
             return;

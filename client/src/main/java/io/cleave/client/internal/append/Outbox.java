@@ -8,7 +8,6 @@ import java.util.function.Predicate;
 final class Outbox {
     private static final int MAX_PROBE_TOPICS = 4;
     private static final int BACKLOG_TOPICS = 64;
-    private static final int FULL_REQUEST_BYTES = 1 << 20;
     /** One in the entry that the owner is writing, and one in the entry that it is filling. */
     private static final int PROMPT_REQUESTS = 2;
     /** Round trips are counted in lingers. A node is slow beyond the first, and the second bounds the gap. */
@@ -82,9 +81,9 @@ final class Outbox {
         return !queues.isEmpty() && (backoff.isProbing() ? window.unanswered() == 0 : window.hasRoom());
     }
 
-    /** A relay couldn't make such requests any fuller, and would give up on the busy owner and cause retries. */
-    boolean hasBacklog() {
-        return queues.size() >= BACKLOG_TOPICS;
+    /** A relay couldn't make such requests any fuller. A backlog doesn't count if the owner's slowness made it, for then all clients have one. */
+    boolean fillsItsRequests() {
+        return queues.size() >= BACKLOG_TOPICS && window.isWideOpen();
     }
 
     boolean isWaiting() {
@@ -98,7 +97,9 @@ final class Outbox {
             window.startSlowly();
         }
         int most = backoff.isProbing() ? MAX_PROBE_TOPICS : window.topicsPerRequest();
-        for (int left = Math.min(queues.size(), most); left > 0 && bytes < FULL_REQUEST_BYTES; left--) {
+        // Direct ones too: they are mainly for fresh advice, and a large one would wait its turn.
+        int full = relays.areAdvised() ? window.bytesPerRelayedRequest() : RequestWindow.MAX_BYTES;
+        for (int left = Math.min(queues.size(), most); left > 0 && bytes < full; left--) {
             PartitionQueue queue = queues.remove();
             queue.outbox = null;
             if (queue.canSend()) {

@@ -17,6 +17,10 @@ final class RequestWindow {
     /** A request's own cost is small beside that of so many batches. */
     static final int MIN_TOPICS = 32;
 
+    static final int MAX_BYTES = 1 << 20;
+    /** A relay joins small requests up again, and has to hold those of hundreds of clients. */
+    private static final int MIN_RELAYED_BYTES = 4 << 10;
+
     /**
      * Two full requests from each of a thousand clients keep a node busy for longer than they wait before they reconnect
      * and send it all again.
@@ -25,6 +29,7 @@ final class RequestWindow {
 
     private int size = WIDEST;
     private int topicsPerRequest = MAX_TOPICS;
+    private int bytesPerRelayedRequest = MAX_BYTES;
     private int unanswered;
     private long shortestRoundTripNanos = Long.MAX_VALUE;
 
@@ -38,6 +43,14 @@ final class RequestWindow {
 
     int topicsPerRequest() {
         return topicsPerRequest;
+    }
+
+    int bytesPerRelayedRequest() {
+        return bytesPerRelayedRequest;
+    }
+
+    boolean isWideOpen() {
+        return size == WIDEST;
     }
 
     /** After an outage every client has a backlog, and no round trip yet shows what the node can take. */
@@ -58,6 +71,9 @@ final class RequestWindow {
                 : shortestRoundTripNanos + (tookNanos - shortestRoundTripNanos) / 1024;
         boolean queued = tookNanos > 2 * shortestRoundTripNanos + TOLERATED_QUEUEING_NANOS;
         size = queued ? Math.max(NARROWEST, size / 2) : Math.min(WIDEST, size + 1);
+        bytesPerRelayedRequest = tookNanos > OVERLOADED_NANOS
+                ? MIN_RELAYED_BYTES
+                : Math.min(MAX_BYTES, bytesPerRelayedRequest + (queued ? MIN_RELAYED_BYTES : bytesPerRelayedRequest));
         if (tookNanos > OVERLOADED_NANOS) {
             topicsPerRequest = Math.max(MIN_TOPICS, topicsPerRequest / 2);
         } else if (tookNanos < OVERLOADED_NANOS / 2) {
