@@ -96,6 +96,9 @@ and in 5fd30462 the producers got a process of their own. Their traffic and its 
 The first three runs of that met a host that withheld 796, 395 and 389 s of CPU, at times 18 of the 32 cores. Their worst seconds were **565, 131 and 47.6 ms**, and their ratios 0.24, **1.33 and 2.95**.
 They show only that none of 228,000 transactions failed.
 
+One more run, with the later fixes to the bookie and the follower, had 39 s withheld. **Its worst second was 26.4 ms and its ratio 1.275**, so the two that were to follow weren't made. It met every other limit.
+The split's own second had 17.9 ms, the worst wait was 34 ms, and none of 76,000 transactions failed. The worst second came 8 s after the split. No threads were sampled, so its cause is unknown. The generator was once 27 ms late.
+
 ## Trials as a user
 
 Java's client 3.9.1 and 4.4.0 each ran directly and through a gateway, on 0e9d3757 with three servers, for a minute with five splits. Four writers committed or aborted four records and an offset, and two members of a group copied the records in transactions.
@@ -109,5 +112,19 @@ A committed reader checked every record, live and again afterwards, and each wri
 
 ## What the switch waits for
 
-`Api.HAS_TRANSACTIONS` stays off until `transactions.yaml` meets all its limits, and plain appends have been timed as no slower. The other checks here and [the applications' runs](participants.md) have passed.
-Reverting 31c12dd6 removes the switch and restores the manual's pages. Until then the build skips the tests of transactions that use real processes.
+`Api.HAS_TRANSACTIONS` stays off until these are settled. The other checks here and [the applications' runs](participants.md) have passed.
+
+- `transactions.yaml` must meet all its limits.
+- Plain appends must be timed as no slower with the switch on.
+- `lab/episodes.sh transactions 1 108 rings,hold,split-restart,two-zones,hold` must pass. On f7b1e868 it found no wrong data, but three transactions of librdkafka 2.0.2 failed. The same episodes without `hold` passed, with another seed.
+
+| librdkafka's error | what its log shows |
+| --- | --- |
+| a fatal `INVALID_TXN_STATE` | An addition and the abort behind it both timed out, and it repeated the abort over a new connection. That is [the price of a fix](bugs/abort-confirmed-after-commit.md). |
+| "skipped sequence numbers" | Just after a full restart, an abort purged a batch that had its number already. The next transaction failed 134 ms later, presumably on that gap. |
+| a fatal "rewound sequence number" | A batch got `NOT_LEADER_OR_FOLLOWER` and then `OUT_OF_ORDER_SEQUENCE_NUMBER`, as `GapReports` answers a gap. Why there was one is unknown, and so is whether a producer without transactions can meet it. |
+
+None of the three was played against Kafka with that client.
+
+Reverting 31c12dd6 removes the switch and restores the manual's pages. Two lines of `lab/episodes.sh` go with it. The page on transactions must then name whichever of those failures remain, and say that librdkafka gives a transaction up if a server dies during its TLS handshake or login.
+Until then the build skips the tests of transactions that use real processes. With the revert, the 21 classes of such tests that seemed concerned passed, and those that are now skipped took about 80 s in all. The whole build hasn't run with it.

@@ -91,8 +91,9 @@ public enum Api {
             ApiKeys.DESCRIBE_TRANSACTIONS, 0, 0, TRANSACTION_OWNER, CHANGES_NOTHING, OTHER, BY_SIZE, BY_NAME);
 
     /**
-     * Lets Kafka's clients use transactions. It is off until they have passed the acceptance that journal/transactions.md lists. To
-     * try them before then, give every node and gateway -Dcleave.transactions=true.
+     * Lets Kafka's clients use transactions. It is off because a hot split misses two of its limits beside them, and held-up
+     * requests can fail librdkafka's. Remove it once they pass the acceptance that journal/transactions.md lists. To try them
+     * before then, give every node and gateway -Dcleave.transactions=true.
      */
     public static final boolean HAS_TRANSACTIONS = Boolean.getBoolean("cleave.transactions");
 
