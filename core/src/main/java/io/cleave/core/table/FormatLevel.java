@@ -20,10 +20,13 @@ public final class FormatLevel {
     /** The features that {@code formats.md} marks with 4. */
     public static final int FOURTH = 4;
 
+    /** The features that {@code formats.md} marks with 5. Commit 3aceeb6 has the levels below it. */
+    public static final int FIFTH = 5;
+
     private FormatLevel() {}
 
     /** The highest level that this version can read. */
     public static int newest() {
-        return FOURTH;
+        return FIFTH;
     }
 }
