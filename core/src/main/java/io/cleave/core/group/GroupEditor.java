@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 final class GroupEditor {
     final Group group;
     final List<GroupChange> changes = new ArrayList<>();
+    final NewLives lives = new NewLives();
 
     /** False until a new group's first change. */
     boolean exists;
@@ -29,6 +30,13 @@ final class GroupEditor {
 
     void apply(GroupChange change) {
         int generation = group.phase().generation();
+        if (change instanceof GroupChange.PutOffset put) {
+            GroupChange.PutOffset earlier = group.offsets().get(put.key());
+            if (earlier == null
+                    || earlier.committed().topicLife() != put.committed().topicLife()) {
+                lives.note(put.committed().topicLife(), nowNanos);
+            }
+        }
         change.applyTo(group);
         changes.add(change);
         exists |= !(change instanceof GroupChange.Note);

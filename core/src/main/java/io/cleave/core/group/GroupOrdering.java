@@ -82,7 +82,8 @@ final class GroupOrdering {
                 .orElse(Effect.NONE);
         boolean followsItsOwn = rule.record().wasLastChangedOver(rule.attempt().connection(), change);
         if (rule.isLate(change, isMember && mayReviveAnOffset(commit, rule) ? Effect.DESTROYS : effect)
-                || mayBeForDeletedTopic(commit.offsets(), rule, followsItsOwn)) {
+                || mayBeForDeletedTopic(commit.offsets(), rule, followsItsOwn)
+                || mayReplaceALaterLife(commit.offsets())) {
             return false;
         }
         serve.run();
@@ -118,7 +119,8 @@ final class GroupOrdering {
                     : pending.committed().offset() > each.getValue().offset();
         });
         if ((rewinds ? rule.isLate(change, Effect.DESTROYS) : rule.wasRepeated(change))
-                || mayBeForDeletedTopic(commit.offsets(), rule, true)) {
+                || mayBeForDeletedTopic(commit.offsets(), rule, true)
+                || mayReplaceALaterLife(commit.offsets())) {
             return false;
         }
         serve.run();
@@ -152,6 +154,21 @@ final class GroupOrdering {
             });
         }
         return !doubted.isEmpty();
+    }
+
+    /** A commit's topics are looked up after its arrival, so its lives are newer only than those that the group had by then. */
+    private boolean mayReplaceALaterLife(Map<OffsetKey, CommittedOffset> offsets) {
+        return offsets.entrySet().stream().anyMatch(each -> {
+            PutOffset stored = group.offsets().get(each.getKey());
+            if (stored == null
+                    || stored.committed().topicLife() == each.getValue().topicLife()) {
+                return false;
+            }
+            long storedBy = Math.max(
+                    tenure.adoptedAtNanos(),
+                    editor.lives.notedByNanos(stored.committed().topicLife()));
+            return storedBy >= asked.attempt().arrivedAfterNanos();
+        });
     }
 
     private boolean isCurrent(Sender sender) {
@@ -242,13 +259,19 @@ final class GroupOrdering {
 
     private LateRule ruleForOthers() {
         return new LateRule(
-                recordOf(GroupRecords.OTHERS), tenure, asked.attempt(), LateRule.Sender.TO_OWNER, Tenure.NEVER);
+                recordOf(GroupRecords.OTHERS),
+                tenure,
+                asked.attempt(),
+                LateRule.Sender.TO_OWNER,
+                Tenure.NEVER,
+                asked.knowsStandIns());
     }
 
     /** A member is one client, whatever its host and id. */
     private LateRule ruleFor(String memberId, long notBeforeNanos) {
         Attempt attempt = asked.attempt().by(0);
-        return new LateRule(recordOf(memberId), tenure, attempt, LateRule.Sender.MEMBER, notBeforeNanos);
+        return new LateRule(
+                recordOf(memberId), tenure, attempt, LateRule.Sender.MEMBER, notBeforeNanos, asked.knowsStandIns());
     }
 
     private ChangeRecord recordOf(String memberId) {

@@ -21,6 +21,11 @@ public record Attempt(
         return new Attempt(own, ageNanos, backlogNanos, beganAfterNanos, beganByNanos);
     }
 
+    /** When it reached the first node, at the earliest. */
+    public long arrivedAfterNanos() {
+        return beganAfterNanos + ageNanos;
+    }
+
     public long sentAfterNanos() {
         return beganAfterNanos - backlogNanos;
     }

@@ -11,8 +11,19 @@ import java.util.List;
  *
  * @param record advanced to the tenure's present
  * @param notBeforeNanos a date that the request itself shows to lie before its sending, or {@link Tenure#NEVER}
+ * @param knowsStandIns whether the client may have been shown an evicted node at this one's address
  */
-public record LateRule(ChangeRecord record, Tenure tenure, Attempt attempt, Sender sender, long notBeforeNanos) {
+public record LateRule(
+        ChangeRecord record,
+        Tenure tenure,
+        Attempt attempt,
+        Sender sender,
+        long notBeforeNanos,
+        boolean knowsStandIns) {
+    public LateRule(ChangeRecord record, Tenure tenure, Attempt attempt, Sender sender, long notBeforeNanos) {
+        this(record, tenure, attempt, sender, notBeforeNanos, false);
+    }
+
     /** Who asks, and whom. */
     public enum Sender {
         /** A client, of any node. */
@@ -103,10 +114,12 @@ public record LateRule(ChangeRecord record, Tenure tenure, Attempt attempt, Send
         return !wasSentToThisTenure() && mayFollow(Math.min(noted, tenure.namedAtNanos()));
     }
 
-    /** No client sends an owner's work to a node that has never been named the owner. */
+    /** No client sends an owner's work to a node that has never been named the owner, unless it takes that for another. */
     private boolean wasSentToThisTenure() {
         Route route = attempt.connection().route();
-        return sender != Sender.TO_ANY_NODE && (route == Route.RING || (route == Route.DIRECT && !tenure.isReturn()));
+        boolean mayHaveMeantAnother = knowsStandIns && mayFollow(tenure.namedAtNanos());
+        return sender != Sender.TO_ANY_NODE
+                && (route == Route.RING || (route == Route.DIRECT && !tenure.isReturn() && !mayHaveMeantAnother));
     }
 
     private boolean isYounger(Entry entry) {

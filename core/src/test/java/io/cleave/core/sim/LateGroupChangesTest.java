@@ -12,6 +12,7 @@ import static io.cleave.core.sim.StockScript.play;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.group.Bytes;
+import io.cleave.core.group.CommittedOffset;
 import io.cleave.core.group.GroupError;
 import io.cleave.core.group.GroupMember;
 import io.cleave.core.group.GroupRequest;
@@ -23,6 +24,7 @@ import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.sim.StockConnection.Answer;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.TopicAction;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,6 +56,41 @@ class LateGroupChangesTest {
             s.restartEverything();
 
             assertThat(s.commit(held, 100)).isEqualTo(REFUSED);
+        });
+    }
+
+    @Test
+    void aCommitWithAnOldLookupErasesNoOffsetOfTheTopicsNextLife() {
+        play(s -> {
+            List<Runnable> waiting = new ArrayList<>();
+            s.node(s.ownerOf(GROUPS_HASH), ONE).commit(GROUP, Sender.NO_MEMBER, KEY, 5, waiting::add, answer -> {});
+            s.scenario.await("the lookup", () -> !waiting.isEmpty());
+            s.deleteAndCreateAgain();
+            assertThat(s.commit(s.gateway(1, OTHER), 7)).isEqualTo(SERVED);
+
+            waiting.get(0).run();
+
+            var fetched = ask(s, s.gateway(1, OTHER), new GroupRequest.FetchOffsets(GROUP, List.of(KEY)));
+            assertThat(fetched.orElseThrow().offsets().values())
+                    .extracting(CommittedOffset::offset)
+                    .containsExactly(7L);
+        });
+    }
+
+    /** A client does that when it is shown an evicted node at another's address. */
+    @Test
+    void aCommitThatWasSentToANodeBeforeThatEverOwnedTheGroupUndoesNoRewind() {
+        play(s -> {
+            int owner = s.ownerOf(GROUPS_HASH);
+            int standIn = (owner + 1) % 5;
+            StockConnection held = s.node(standIn, ONE);
+            held.knowsStandIns = true;
+            StockConnection next = s.node(owner, ONE);
+            assertThat(List.of(s.commit(next, 100), s.commit(next, 10))).containsOnly(SERVED);
+            s.move(GROUPS_HASH, standIn);
+
+            assertThat(s.commit(held, 100)).isEqualTo(REFUSED);
+            assertThat(s.commit(s.node(standIn, ONE), 100)).isEqualTo(SERVED);
         });
     }
 

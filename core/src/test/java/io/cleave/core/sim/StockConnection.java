@@ -54,6 +54,9 @@ final class StockConnection {
     /** Null for a connection to a gateway, which outlasts any node. */
     final @Nullable NodeHost node;
 
+    /** Whether its client may have been shown an evicted node at another's address. */
+    boolean knowsStandIns;
+
     private final Cluster cluster;
     private final World world;
     private final ClientConnection id;
@@ -122,6 +125,17 @@ final class StockConnection {
     }
 
     void commit(String group, GroupRequest.Sender sender, OffsetKey key, long offset, Consumer<Answer> answer) {
+        commit(group, sender, key, offset, Runnable::run, answer);
+    }
+
+    /** @param afterLookup is given the step that puts the commit to its group, which a real node may delay for other topics */
+    void commit(
+            String group,
+            GroupRequest.Sender sender,
+            OffsetKey key,
+            long offset,
+            Consumer<Runnable> afterLookup,
+            Consumer<Answer> answer) {
         atOwner(GroupIds.hash(group), answer, (owner, done) -> {
             Attempt attempt = attemptAt(owner);
             ask(owner, TopicOrder.of(TopicAction.CHECK, PartitionRef.named(key.topic())), MAX_STEPS, topic -> {
@@ -141,14 +155,15 @@ final class StockConnection {
                 var committed =
                         new CommittedOffset(offset, -1, "", topic.found().life());
                 var commit = new ClientsChange<>(
-                        new GroupRequest.CommitOffsets(group, sender, Map.of(key, committed)),
-                        attempt,
-                        endedBy == Tenure.NEVER ? Map.of() : Map.of(key.topic(), endedBy));
-                owner.change(
+                                new GroupRequest.CommitOffsets(group, sender, Map.of(key, committed)),
+                                attempt,
+                                endedBy == Tenure.NEVER ? Map.of() : Map.of(key.topic(), endedBy))
+                        .knowingStandIns(knowsStandIns);
+                afterLookup.accept(() -> owner.change(
                         ringOf(owner),
                         commit,
                         error -> done.accept(error.map(each -> each == GroupError.NONE ? Answer.SERVED : Answer.FAILED)
-                                .orElse(Answer.REFUSED)));
+                                .orElse(Answer.REFUSED))));
             });
         });
     }

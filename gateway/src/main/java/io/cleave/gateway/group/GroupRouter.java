@@ -31,6 +31,7 @@ import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
@@ -43,9 +44,10 @@ import org.apache.kafka.common.protocol.Errors;
  * every group, so a move is no news.
  */
 public final class GroupRouter {
-    /** A repeat of these requests does no more than the client's own retry would. */
+    /** For reads, and for a member's requests, which its generation keeps apart from other clients' changes. */
     static final RetryPolicy PROMPT = new RetryPolicy(Integer.MAX_VALUE, Duration.ofSeconds(5), RetryPolicy.TIMEOUT);
 
+    /** For other changes. Another client may have made its own since the first attempt, and a repeat would undo that. */
     private static final RetryPolicy ONCE = RetryPolicy.atMostOnce(PROMPT.hold());
 
     /** A sync doesn't say how long the group may take. This is the clients' default. */
@@ -133,7 +135,9 @@ public final class GroupRouter {
 
     public void commit(KafkaRequest request) {
         OffsetCommitRequestData asked = request.parse(new OffsetCommitRequestData());
-        repeats.admit(request, asked).ifPresent(expectRepeat -> commit(request, asked.groupId(), expectRepeat));
+        repeats.admit(request, asked)
+                .ifPresent(expectRepeat ->
+                        commit(request, asked.groupId(), !asked.memberId().isEmpty(), expectRepeat));
     }
 
     public void listAll(KafkaRequest request) {
@@ -163,13 +167,12 @@ public final class GroupRouter {
     }
 
     public void deleteOffsets(KafkaRequest request) {
-        EarlierAttempts earlier = new EarlierAttempts();
-        line.add(persistently(
+        line.add(atMostOnce(
                 request,
                 OffsetDeleteRequest.parse(request).groupId(),
                 GroupRouter::isRefusedDeletion,
-                earlier::mayBeStored,
-                response -> pass(request, earlier.answerToDeletion(response))));
+                response -> pass(request, response),
+                () -> request.answer(new OffsetDeleteResponseData().setErrorCode(Errors.REQUEST_TIMED_OUT.code()))));
     }
 
     private void list(KafkaRequest request) {
@@ -234,14 +237,22 @@ public final class GroupRouter {
         });
     }
 
-    private void commit(KafkaRequest request, String group, Runnable expectRepeat) {
-        EarlierAttempts earlier = new EarlierAttempts();
+    private void commit(KafkaRequest request, String group, boolean isMember, Runnable expectRepeat) {
         Consumer<RawMessage> answer = response -> {
             if (commitHas(response, Errors.COORDINATOR_LOAD_IN_PROGRESS.code())) {
                 expectRepeat.run();
             }
             pass(request, response);
         };
+        if (!isMember) {
+            line.add(atMostOnce(request, group, GroupRouter::isRefusedCommit, answer, () -> {
+                expectRepeat.run();
+                request.answer(RepeatedCommits.answerTo(
+                        request.parse(new OffsetCommitRequestData()), Errors.REQUEST_TIMED_OUT));
+            }));
+            return;
+        }
+        EarlierAttempts earlier = new EarlierAttempts();
         line.addCommit(
                 outcome -> forwarder.forward(
                         request,
@@ -265,6 +276,24 @@ public final class GroupRouter {
                     }
                     answer.accept(response);
                 }));
+    }
+
+    /** It follows the ring after a refusal, but ends with the first attempt that goes unanswered. */
+    private RequestLine.Persistent atMostOnce(
+            KafkaRequest request,
+            String group,
+            Predicate<RawMessage> isRefusal,
+            Consumer<RawMessage> answer,
+            Runnable timeOut) {
+        return done -> forwarder.forward(
+                request,
+                VerbatimCall.toOwnerOf(GroupIds.hash(group), request, ONCE)
+                        .refusedIf(isRefusal)
+                        .onAnswer(answer.andThen(passed -> done.run()))
+                        .onFailure(() -> {
+                            timeOut.run();
+                            done.run();
+                        }));
     }
 
     private RequestLine.Persistent persistently(

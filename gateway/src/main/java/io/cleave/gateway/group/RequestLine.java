@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps one connection's requests about groups in order, although any may be refused and sent again.
  *
- * <p>Commits that follow each other are under way together, each with a single attempt. If one of them fails, it and all
+ * <p>A member's commits that follow each other are under way together, each with a single attempt. If one of them fails, it and all
  * behind it are sent again one at a time, since it would otherwise overwrite them. None of those has been answered by then.
  * Any other request waits until all before it are done.
  */

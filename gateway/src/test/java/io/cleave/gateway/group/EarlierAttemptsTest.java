@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Random;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
 import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponseTopic;
@@ -26,7 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A gateway repeats changes to offsets unseen, so its answer must be true of all attempts. The test plays the owner. */
+/** A gateway repeats a member's commits unseen, so its answer must be true of all attempts. The test plays the owner. */
 class EarlierAttemptsTest {
     private static final short COMMIT_VERSION = 7;
     private static final short DELETION_VERSION = 0;
@@ -81,19 +83,35 @@ class EarlierAttemptsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "true, NONE, NONE",
-        "true, NON_EMPTY_GROUP, REQUEST_TIMED_OUT",
-        "false, NON_EMPTY_GROUP, NON_EMPTY_GROUP"
-    })
-    void norIsADeletionOfOffsets(boolean firstIsLost, Errors repeatIsTold, Errors clientIsTold) {
+    @CsvSource({"true, REQUEST_TIMED_OUT", "false, NONE"})
+    void aCommitOfNoMemberIsRepeatedOnlyAfterARefusal(boolean firstIsLost, Errors clientIsTold) {
+        client.send(commitOf(""), COMMIT_VERSION);
+        client.send(commitOf("").setGroupId("next"), COMMIT_VERSION);
+        Transport.Reply first = next();
+        assertThat(asked)
+                .as("one that was sent behind it might have to be repeated")
+                .isEmpty();
+        if (firstIsLost) {
+            first.lost();
+        } else {
+            first.answered(toCommit(Errors.NOT_COORDINATOR));
+            next().answered(toCommit(Errors.NONE));
+        }
+        next().answered(toCommit(Errors.UNKNOWN_MEMBER_ID));
+
+        assertThat(List.of(answerToCommit(), answerToCommit())).containsExactly(clientIsTold, Errors.UNKNOWN_MEMBER_ID);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, REQUEST_TIMED_OUT", "false, NON_EMPTY_GROUP"})
+    void soIsADeletionOfOffsets(boolean firstIsLost, Errors clientIsTold) {
         client.send(new OffsetDeleteRequestData().setGroupId("g"), DELETION_VERSION);
         if (firstIsLost) {
             next().lost();
         } else {
             next().answered(toDeletion(Errors.NOT_COORDINATOR));
+            next().answered(toDeletion(Errors.NON_EMPTY_GROUP));
         }
-        next().answered(toDeletion(repeatIsTold));
 
         assertThat(client.receive(new OffsetDeleteResponseData(), DELETION_VERSION)
                         .orElseThrow()
@@ -102,7 +120,12 @@ class EarlierAttemptsTest {
     }
 
     private void commit() {
-        client.send(new OffsetCommitRequestData().setGroupId("g"), COMMIT_VERSION);
+        client.send(commitOf("member"), COMMIT_VERSION);
+    }
+
+    private static OffsetCommitRequestData commitOf(String member) {
+        var topic = new OffsetCommitRequestTopic().setPartitions(List.of(new OffsetCommitRequestPartition()));
+        return new OffsetCommitRequestData().setGroupId("g").setMemberId(member).setTopics(List.of(topic));
     }
 
     private Transport.Reply next() {

@@ -13,6 +13,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * succeed, and are empty if no answer came. Thread-safe.
  */
 public final class OwnerCalls<A> {
+    private static final Duration REPEAT_AFTER = Duration.ofMillis(100);
+
     private final Network network;
     private final Map<Long, Call> unanswered = new ConcurrentHashMap<>();
 
@@ -71,6 +75,28 @@ public final class OwnerCalls<A> {
         Call call = prepare(node, question);
         call.send();
         return call.answer.completeOnTimeout(Optional.empty(), timeout.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    /**
+     * For a question that does no harm if it comes twice. It is asked again after a refusal, since the asker's table or the owner's
+     * may be behind. The result is empty if nobody has served it in time.
+     */
+    public CompletableFuture<Optional<A>> askUntilServed(
+            Supplier<@Nullable Member> owner,
+            LongFunction<Directory> question,
+            Predicate<A> isServed,
+            Duration timeout) {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        return ask(owner.get(), question, timeout).thenCompose(answer -> {
+            Optional<A> served = answer.filter(isServed);
+            Duration left = Duration.ofNanos(deadlineNanos - System.nanoTime()).minus(REPEAT_AFTER);
+            if (served.isPresent() || left.isNegative()) {
+                return CompletableFuture.completedFuture(served);
+            }
+            return new CompletableFuture<Boolean>()
+                    .completeOnTimeout(true, REPEAT_AFTER.toNanos(), TimeUnit.NANOSECONDS)
+                    .thenCompose(rested -> askUntilServed(owner, question, isServed, left));
+        });
     }
 
     /** Sends nothing yet. */

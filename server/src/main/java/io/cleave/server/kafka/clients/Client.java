@@ -6,15 +6,18 @@ import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
  * Recognises the client of a request, by its software's name, the request's version or its {@code client.id}, and says how it
- * behaves. No other class knows a brand. Every answer is a guess, so it may spare a client an error or a wait, but no right answer
- * may depend on it. Thread-safe.
+ * behaves. No other class knows a brand. Applications give their libraries other names, so a guard applies unless the client is known
+ * to do without it, and a liberty is taken only with one that is known to bear it. Thread-safe.
  */
 public final class Client {
     enum Software {
         JAVA,
         LIBRDKAFKA,
+        SARAMA,
         CLEAVE,
-        OTHER;
+        /** Any other name, such as those that librdkafka's bindings give. */
+        UNKNOWN,
+        UNNAMED;
 
         static Software named(String name) {
             if (name.equals(Release.SOFTWARE_NAME)) {
@@ -23,7 +26,10 @@ public final class Client {
             if (name.equals("apache-kafka-java")) {
                 return JAVA;
             }
-            return name.contains("rdkafka") || name.startsWith("confluent-kafka") ? LIBRDKAFKA : OTHER;
+            if (name.equals("sarama")) {
+                return SARAMA;
+            }
+            return name.contains("rdkafka") || name.startsWith("confluent-kafka") ? LIBRDKAFKA : UNKNOWN;
         }
     }
 
@@ -69,14 +75,14 @@ public final class Client {
         return isJava();
     }
 
-    /** It can number on in a topic that has forgotten it, and would stop for good or renumber its batches if that were refused. */
+    /** It may stop for good, or renumber its batches, unless it can number on in a topic that has forgotten it, as on Kafka. */
     public boolean mustResumeAfterBeingForgotten() {
-        return isLibrdkafka() || hasKafkajsVersion();
+        return !recoversFromRefusals();
     }
 
     /** Its retries may be cut into other batches than the first attempt. What looks like that from kafkajs is other records. */
-    public boolean rebatchesRetries(boolean namesRing) {
-        return hasSaramasVersion() || (!namesRing && hasSaramasId());
+    public boolean rebatchesRetries() {
+        return looksLikeSarama();
     }
 
     // Fetches
@@ -108,14 +114,19 @@ public final class Client {
 
     /** It goes on dialling its group's last coordinator, even a dead one, unless metadata gives that a new address. */
     public boolean needsEvictedNodesListed() {
-        return hasSaramasVersion() || hasSaramasId();
+        return mayKnowStandIns() && looksLikeSarama();
+    }
+
+    /** Whether another of its connections may be one that {@link #needsEvictedNodesListed}. */
+    public boolean mayKnowStandIns() {
+        return shown.software == Software.SARAMA || shown.software == Software.UNNAMED;
     }
 
     // Groups
 
-    /** Whether it goes on without its group's offsets, or waits for them for ever, when it is told to ask another node. */
+    /** Whether it may go on without its group's offsets, or wait for them for ever, when it is told to ask another node. */
     public boolean mishandlesRefusedOffsetFetch() {
-        return isLibrdkafka() || hasSaramasVersion();
+        return !recoversFromRefusals();
     }
 
     /**
@@ -129,17 +140,17 @@ public final class Client {
 
     /** It never asks for its offsets again after a refusal, but does after a lost connection. */
     public boolean refetchesOffsetsOnlyAfterHangUp() {
-        return isLibrdkafka();
+        return mayBeLibrdkafka();
     }
 
     /** Its admin client goes on sending a group's changes to the first coordinator that it found, whatever that answers. */
     public boolean keepsItsFirstCoordinator() {
-        return isLibrdkafka();
+        return mayBeLibrdkafka();
     }
 
     /** It repeats commits by itself, and may send them behind younger ones. */
     public boolean reordersCommits() {
-        return isLibrdkafka();
+        return mayBeLibrdkafka();
     }
 
     /** It means something only for a client that {@link #reordersCommits}. */
@@ -162,12 +173,20 @@ public final class Client {
                 || (request == ApiKeys.OFFSET_FETCH && version == 1);
     }
 
-    /** kafkajs names no software. kafka-python sends this version too, but no sequence numbers. */
-    private boolean hasKafkajsVersion() {
-        return shown.software == Software.OTHER && request == ApiKeys.PRODUCE && version == 7;
+    /** It opens every connection with ApiVersions: with a name, or before release 1.3 in version 0. */
+    private boolean mayBeLibrdkafka() {
+        return isLibrdkafka()
+                || shown.software == Software.UNKNOWN
+                || (shown.software == Software.UNNAMED && shown.hasOldestGreeting);
     }
 
-    private boolean hasSaramasId() {
-        return clientId.get().equals("sarama");
+    private boolean recoversFromRefusals() {
+        return isJava() || shown.software == Software.CLEAVE;
+    }
+
+    private boolean looksLikeSarama() {
+        return shown.software == Software.SARAMA
+                || hasSaramasVersion()
+                || (shown.software == Software.UNNAMED && clientId.get().equals("sarama"));
     }
 }

@@ -22,7 +22,8 @@ public final class ClientKind {
             ApiKeys.HEARTBEAT,
             ApiKeys.OFFSET_COMMIT);
 
-    volatile Client.Software software = Client.Software.OTHER;
+    volatile Client.Software software = Client.Software.UNNAMED;
+    volatile boolean hasOldestGreeting;
     volatile boolean producer;
     volatile boolean onlyAdministers = true;
     volatile boolean endFollowsAnAddition;
@@ -49,7 +50,10 @@ public final class ClientKind {
         return client;
     }
 
-    public void note(ApiKeys request, int correlationId, long nowNanos) {
+    public void note(ApiKeys request, short version, int correlationId, long nowNanos) {
+        if (request == ApiKeys.API_VERSIONS && version == 0) {
+            hasOldestGreeting = true;
+        }
         // librdkafka numbers its requests to a group's coordinator from 1, and counts on when it reconnects, even to
         // another node.
         if (!hasAsked && correlationId > firstCorrelationId) {

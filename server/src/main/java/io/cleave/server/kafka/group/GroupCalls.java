@@ -116,7 +116,8 @@ record GroupCalls(GroupBroker broker, RelayedChanges relayed, Executor thread) {
         } else if (!request.api().ordering().takesClaim() || isOwnLeave(question)) {
             broker.coordinate(0, question, written, answer);
         } else {
-            ClientsChange<R> change = asChange.get();
+            ClientsChange<R> change =
+                    asChange.get().knowingStandIns(request.client().mayKnowStandIns());
             Consumer<Optional<R>> unlessLate = unlessLate(request, question, answer);
             if (request.lateness().actUnlessLate(() -> change(request, change, written, unlessLate)) != null) {
                 unlessLate.accept(Optional.empty());

@@ -80,7 +80,11 @@ public final class HeartbeatRelay {
 
     /** The owner's answer, or else a refusal. The future always succeeds, in time. */
     private CompletableFuture<Short> ask(String group, LongFunction<Directory> question) {
-        return calls.ask(OwnerCalls.liveOwner(tables.get(), GroupIds.hash(group)), question, TIMEOUT)
+        return calls.askUntilServed(
+                        () -> OwnerCalls.liveOwner(tables.get(), GroupIds.hash(group)),
+                        question,
+                        error -> error != NOT_COORDINATOR,
+                        TIMEOUT)
                 .thenApply(error -> error.orElse(NOT_COORDINATOR));
     }
 }

@@ -21,10 +21,13 @@ public enum ProducerKind {
 
     /** Of a Produce request, on its I/O thread. */
     public static ProducerKind of(KafkaRequest request) {
-        if (request.client().mustResumeAfterBeingForgotten()) {
-            return RESUMING;
+        if (request.tags().ringVersion().isPresent()) {
+            return OTHER;
         }
-        return request.client().rebatchesRetries(request.tags().ringVersion().isPresent()) ? SARAMA : OTHER;
+        if (request.client().rebatchesRetries()) {
+            return SARAMA;
+        }
+        return request.client().mustResumeAfterBeingForgotten() ? RESUMING : OTHER;
     }
 
     boolean resumes() {

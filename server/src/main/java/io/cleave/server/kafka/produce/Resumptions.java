@@ -13,7 +13,7 @@ import java.util.Map;
  * would stop it for good, or make it renumber its unanswered batches for all its other topics, which stores them twice.
  *
  * <p>Sarama and kafkajs never raise their epoch, so all their later sends would fail. They have one request under way at a time,
- * and resume in the same way.
+ * and resume in the same way. So does any producer that isn't known to recover from a refusal.
  *
  * <p>Such a batch may also have overtaken an earlier one. So it is sent back. librdkafka then waits until none of that
  * partition's batches is under way, at any node, and starts again from the oldest. A batch that comes back twice, with no earlier

@@ -244,7 +244,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         used |= request.api() != Api.API_VERSIONS;
         open.start(slot, request.api());
         ForgottenRequests.watch(request, slot, channel.eventLoop());
-        clientKind.note(request.api().key(), frame.getInt(4), slot.admittedAtNanos);
+        clientKind.note(request.api().key(), request.version(), frame.getInt(4), slot.admittedAtNanos);
         RequestAccess access = request.access();
         request.guarded(access.isOpen() ? () -> handler.handle(request) : () -> access.refuse(request));
     }

@@ -16,7 +16,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * librdkafka repeats commits by itself, and may send them behind younger ones, which they would undo. So it is refused
+ * librdkafka repeats commits by itself, and may send them behind younger ones, which they would undo. So any client that may be librdkafka is refused
  *
  * <ul>
  *   <li>the repeat of a commit that this connection told it to try again, if it has made another meanwhile; and
@@ -33,13 +33,16 @@ public final class RepeatedCommits {
     /** librdkafka neither repeats a commit nor rejoins after this, and applications expect it now and then. */
     private static final Errors FINAL = Errors.REBALANCE_IN_PROGRESS;
 
-    private static final int MAX_PARTITIONS = 512;
+    /** Once it has had to leave one out, it refuses a commit for any partition that it doesn't know. */
+    static final int MAX_PARTITIONS = 4096;
+
     private static final int MAX_AWAITED = 256;
 
     private record Awaited(int digest, long number) {}
 
     private final Deque<Awaited> awaited = new ArrayDeque<>(0);
     private @Nullable Long2LongMap highest;
+    private boolean hasLeftOut;
     private long admitted;
 
     /**
@@ -53,7 +56,7 @@ public final class RepeatedCommits {
         }
         int digest = commit.hashCode();
         if (isOvertakenRepeat(digest) || goesBackAfterReconnecting(request, commit)) {
-            request.answer(refusalOf(commit));
+            request.answer(answerTo(commit, FINAL));
             return Optional.empty();
         }
         Awaited repeat = new Awaited(digest, ++admitted);
@@ -84,25 +87,31 @@ public final class RepeatedCommits {
         }
         Long2LongMap before = highest == null ? new Long2LongOpenHashMap() : highest;
         Long2LongMap after = new Long2LongOpenHashMap(before);
+        boolean leavesOut = hasLeftOut;
         for (var topic : commit.topics()) {
             long first = Hashing.murmur3_128(commit.generationIdOrMemberEpoch())
                     .hashUnencodedChars(topic.name() + " " + commit.groupId())
                     .asLong();
             for (var partition : topic.partitions()) {
                 long key = first + partition.partitionIndex();
-                if (partition.committedOffset() < before.getOrDefault(key, Long.MIN_VALUE)) {
+                if (partition.committedOffset()
+                        < before.getOrDefault(key, hasLeftOut ? Long.MAX_VALUE : Long.MIN_VALUE)) {
                     return true;
                 }
                 if (after.size() < MAX_PARTITIONS || after.containsKey(key)) {
                     after.put(key, partition.committedOffset());
+                } else {
+                    leavesOut = true;
                 }
             }
         }
         highest = after;
+        hasLeftOut = leavesOut;
         return false;
     }
 
-    private static OffsetCommitResponseData refusalOf(OffsetCommitRequestData commit) {
+    /** Gives each of its partitions that error. */
+    public static OffsetCommitResponseData answerTo(OffsetCommitRequestData commit, Errors error) {
         OffsetCommitResponseData response = new OffsetCommitResponseData();
         for (var topic : commit.topics()) {
             var answers = new OffsetCommitResponseTopic().setName(topic.name());
@@ -110,7 +119,7 @@ public final class RepeatedCommits {
                 answers.partitions()
                         .add(new OffsetCommitResponsePartition()
                                 .setPartitionIndex(partition.partitionIndex())
-                                .setErrorCode(FINAL.code()));
+                                .setErrorCode(error.code()));
             }
             response.topics().add(answers);
         }

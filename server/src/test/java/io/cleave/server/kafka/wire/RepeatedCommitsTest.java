@@ -60,6 +60,22 @@ class RepeatedCommitsTest implements ConnectionHandler {
     }
 
     @Test
+    void itIsGuardedUnderAnyName() {
+        software = "karafka";
+        afterReconnectingAnOlderCommitUndoesNoYoungerOne();
+    }
+
+    @Test
+    void aPartitionThatThereWasNoRoomForIsNotGuessedAt() {
+        correlationId = AFTER_AN_EARLIER_CONNECTION;
+        for (int partition = 0; partition <= RepeatedCommits.MAX_PARTITIONS; partition++) {
+            assertThat(commit(partition, 25)).isEqualTo(NONE);
+        }
+
+        assertThat(commit(RepeatedCommits.MAX_PARTITIONS, 17)).isEqualTo(REBALANCE_IN_PROGRESS);
+    }
+
+    @Test
     void aRewindIsServedOnceTheRepeatsAreOver() {
         correlationId = AFTER_AN_EARLIER_CONNECTION;
         commit(25);
@@ -111,7 +127,7 @@ class RepeatedCommitsTest implements ConnectionHandler {
     }
 
     @Test
-    void everyOtherClientMayAlwaysRewind() {
+    void aClientThatIsKnownToKeepItsOrderMayAlwaysRewind() {
         correlationId = AFTER_AN_EARLIER_CONNECTION;
         software = "apache-kafka-java";
 

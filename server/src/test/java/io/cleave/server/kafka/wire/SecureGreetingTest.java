@@ -20,11 +20,11 @@ import org.junit.jupiter.api.Test;
 class SecureGreetingTest {
     @Test
     void theConnectionKnowsWhatItsClientCalledItselfBeforeLoggingIn() {
-        assertThat(connectionOf("librdkafka").clientKind().client().reordersCommits())
+        assertThat(connectionOf("librdkafka").clientKind().client().takesAnswersOutOfOrder())
                 .isTrue();
         assertThat(connectionOf("apache-kafka-java").clientKind().client().renumbersTimedOutBatches())
                 .isTrue();
-        assertThat(connectionOf("other").clientKind().client().reordersCommits())
+        assertThat(connectionOf("other").clientKind().client().takesAnswersOutOfOrder())
                 .isFalse();
     }
 
