@@ -17,6 +17,7 @@ import io.cleave.gateway.forward.RawMessage;
 import io.cleave.gateway.forward.RetryPolicy;
 import io.cleave.gateway.forward.VerbatimCall;
 import io.cleave.gateway.group.GroupRouter;
+import io.cleave.gateway.group.StartingPoints;
 import io.cleave.gateway.group.TransactionRouter;
 import io.cleave.gateway.produce.AppendRouter;
 import io.cleave.gateway.produce.ImpatientProducers;
@@ -26,16 +27,17 @@ import io.cleave.server.kafka.admin.RecordDeletions;
 import io.cleave.server.kafka.api.CoordinatorApis;
 import io.cleave.server.kafka.api.MetadataApi;
 import io.cleave.server.kafka.api.OwnerlessTopics;
+import io.cleave.server.kafka.home.InnerGateway;
 import io.cleave.server.kafka.order.Sender;
 import io.cleave.server.kafka.order.TopicTurns;
 import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.ApiVersionsApi;
-import io.cleave.server.kafka.wire.ConnectionHandler;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.LateRequestGuard;
 import io.cleave.server.kafka.wire.Ordering;
 import io.cleave.server.kafka.wire.Retirable;
 import io.cleave.server.process.PauseDetector;
+import io.cleave.server.security.Throttles;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Objects;
@@ -54,7 +56,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** Decides where each request of one client's connection goes. A new Kafka API gets its case in {@link #routeOf}. */
-final class ClientSession implements ConnectionHandler {
+final class ClientSession implements InnerGateway.Session {
     /** A node tries for up to 10 s to reach a topic's owner. */
     private static final RetryPolicy CHANGE = RetryPolicy.atMostOnce(Duration.ofSeconds(12));
 
@@ -92,7 +94,7 @@ final class ClientSession implements ConnectionHandler {
     private long unansweredAtNanos = acceptedAtNanos;
 
     private Optional<String> token = Optional.empty();
-    private @Nullable Upstream acquired;
+    private volatile @Nullable Upstream acquired;
     private final Sender sender;
     private final TopicTurns turns = new TopicTurns();
     private final ImpatientProducers impatient = new ImpatientProducers();
@@ -106,6 +108,7 @@ final class ClientSession implements ConnectionHandler {
     private @Nullable Forwarder forwarder;
     private @Nullable FetchRouter fetches;
     private @Nullable GroupRouter groups;
+    private @Nullable StartingPoints starts;
 
     ClientSession(Upstreams upstreams, SingleBroker broker, PauseDetector pauses, Sender sender) {
         this.sender = sender;
@@ -166,6 +169,12 @@ final class ClientSession implements ConnectionHandler {
         }
         sender.admit(request, task -> submit(upstream.queryEngine, request, task));
         inTurn(upstream, request, () -> query(request, route));
+    }
+
+    @Override
+    public @Nullable Throttles throttles() {
+        Upstream upstream = acquired;
+        return upstream == null ? null : upstream.principal.throttles();
     }
 
     private BooleanSupplier pausedFromNow() {
@@ -235,8 +244,8 @@ final class ClientSession implements ConnectionHandler {
             case DESCRIBE_TRANSACTIONS -> () -> transactions(upstream).describe(request);
 
             case PRODUCE -> () -> produce(upstream, request);
-            case FETCH -> () -> fetches(upstream).handle(request);
-            case LIST_OFFSETS -> () -> forward(upstream, request, new ListOffsetsCall(request));
+            case FETCH -> () -> fetch(upstream, request);
+            case LIST_OFFSETS -> () -> listOffsets(upstream, request);
             case METADATA -> () -> metadata(upstream, request, wasPaused);
             case DELETE_TOPICS -> () -> upstream.deletions.delete(deleter(), request);
             case DELETE_RECORDS -> () -> deleteRecords(forwarder(upstream), request, wasPaused);
@@ -279,6 +288,15 @@ final class ClientSession implements ConnectionHandler {
         AppendRouter router = production.isTransactional() ? upstream.transactionalAppends : upstream.appends;
         impatient.inTurn(
                 request, production, () -> submit(upstream.appendEngine, request, () -> router.add(production)));
+    }
+
+    private void fetch(Upstream upstream, KafkaRequest request) {
+        upstream.starters.fetched(deleter().guest().clientKey(), starts, request);
+        fetches(upstream).handle(request);
+    }
+
+    private void listOffsets(Upstream upstream, KafkaRequest request) {
+        forward(upstream, request, new ListOffsetsCall(request).telling(starts(upstream)::told));
     }
 
     private void describeCluster(Forwarder forwarder, KafkaRequest request) {
@@ -393,9 +411,17 @@ final class ClientSession implements ConnectionHandler {
 
     private GroupRouter groups(Upstream upstream) {
         if (groups == null) {
-            groups = new GroupRouter(forwarder(upstream), upstream.waitingGroupBytes(), broker.address());
+            groups = new GroupRouter(forwarder(upstream), upstream.waitingGroupBytes(), broker.address())
+                    .noting(starts(upstream));
         }
         return groups;
+    }
+
+    private StartingPoints starts(Upstream upstream) {
+        if (starts == null) {
+            starts = new StartingPoints(upstream.starters, deleter().guest().clientKey(), forwarder(upstream));
+        }
+        return starts;
     }
 
     private TransactionRouter transactions(Upstream upstream) {
@@ -431,6 +457,9 @@ final class ClientSession implements ConnectionHandler {
     private void stopQueries(Upstream upstream) {
         if (deleter != null) {
             upstream.deletions.disconnected(deleter());
+        }
+        if (starts != null) {
+            starts.forget();
         }
         Stream.of(forwarder, fetches).filter(Objects::nonNull).forEach(upstream.queryEngine::stop);
     }

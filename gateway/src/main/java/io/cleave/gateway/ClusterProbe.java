@@ -9,6 +9,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -40,7 +41,11 @@ final class ClusterProbe {
     }
 
     private void probe() {
-        Address node = nodes.get(next);
+        var unused = connects(thread, nodes.get(next)).thenAccept(this::finished);
+    }
+
+    static CompletableFuture<Boolean> connects(EventLoopGroup thread, Address node) {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
         Runnable tryAnotherAddress = HostNames.SYSTEM.onFailure(node);
         new Bootstrap()
                 .resolver(HostNames.SYSTEM.resolver())
@@ -50,13 +55,18 @@ final class ClusterProbe {
                 .handler(new ChannelInboundHandlerAdapter())
                 .connect(node.host(), node.port())
                 .addListener(ChannelFutureListener.CLOSE)
-                .addListener(attempt -> finished(attempt.isSuccess(), tryAnotherAddress));
+                .addListener(attempt -> {
+                    if (!attempt.isSuccess()) {
+                        tryAnotherAddress.run();
+                    }
+                    result.complete(attempt.isSuccess());
+                });
+        return result;
     }
 
-    private void finished(boolean connected, Runnable tryAnotherAddress) {
+    private void finished(boolean connected) {
         failuresInARow = connected ? 0 : failuresInARow + 1;
         if (!connected) {
-            tryAnotherAddress.run();
             next = (next + 1) % nodes.size();
         }
         boolean isSettled = connected

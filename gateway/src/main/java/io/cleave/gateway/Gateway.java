@@ -1,12 +1,7 @@
 package io.cleave.gateway;
 
 import io.cleave.core.ring.Address;
-import io.cleave.gateway.api.SingleBroker;
-import io.cleave.gateway.fetch.FetchMemory;
 import io.cleave.server.kafka.login.KafkaPort;
-import io.cleave.server.kafka.memory.MemoryPool;
-import io.cleave.server.kafka.memory.MemoryPools;
-import io.cleave.server.kafka.order.Senders;
 import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.RequestMetrics;
 import io.cleave.server.metrics.Metric;
@@ -14,31 +9,22 @@ import io.cleave.server.metrics.Monitored;
 import io.cleave.server.metrics.Samples;
 import io.cleave.server.process.PauseDetector;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** A Kafka port whose requests are served by the cluster's nodes. It holds the ring, and stores nothing. */
 public final class Gateway implements Monitored, AutoCloseable {
-    private final EventLoopGroup appendThread = newThread("gateway-append");
-    private final EventLoopGroup queryThread = newThread("gateway-query");
-    private final EventLoopGroup loginThread = newThread("gateway-login");
-    private final ExecutorService listThread =
-            Executors.newSingleThreadExecutor(new DefaultThreadFactory("gateway-list", true));
+    private final EventLoopGroup loginThread = Sessions.newThread("gateway-login");
 
     /** A busy thread would take its own work for a pause. */
     private final ScheduledExecutorService pauseThread =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("gateway-pause", true));
 
-    private final PauseDetector pauses = PauseDetector.startedOn(pauseThread);
-    private final Senders senders = new Senders();
+    private final Sessions sessions;
     private final GatewayOptions options;
     private final Upstreams upstreams;
     private final KafkaPort port;
@@ -46,27 +32,16 @@ public final class Gateway implements Monitored, AutoCloseable {
 
     public Gateway(GatewayOptions options) {
         this.options = options;
-        cluster = new ClusterProbe(queryThread, options.bootstrap());
-        MemoryPools budgets = MemoryPools.of(options.limits());
-        SingleBroker broker = new SingleBroker(options.advertised());
-        Upstream.Shared shared = new Upstream.Shared(
-                options,
-                appendThread.next(),
-                queryThread.next(),
-                listThread,
-                budgets,
-                new AtomicLong(),
-                new MemoryPool(Runtime.getRuntime().maxMemory() / 8),
-                new FetchMemory(options.limits()),
-                broker);
-        upstreams = new Upstreams(shared);
+        sessions = new Sessions(options, PauseDetector.startedOn(pauseThread));
+        upstreams = sessions.upstreams;
+        cluster = new ClusterProbe(sessions.queryThread, options.bootstrap());
         port = new KafkaPort(
                 options.limits(),
-                budgets,
+                sessions.budgets(),
                 options.keys()
                         .map(keys -> new KafkaPort.Security(
                                 keys, new GatewayAuthenticator(upstreams, loginThread.next(), keys))),
-                () -> new ClientSession(upstreams, broker, pauses, senders.connected()));
+                sessions::newSession);
     }
 
     /** Listens at once, even if no node can be reached yet. Requests wait for one. */
@@ -103,14 +78,8 @@ public final class Gateway implements Monitored, AutoCloseable {
     @Override
     public void close() {
         port.close();
-        appendThread.shutdownGracefully(0, 1, TimeUnit.SECONDS);
-        queryThread.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        sessions.close();
         loginThread.shutdownGracefully(0, 1, TimeUnit.SECONDS);
-        listThread.shutdown();
         pauseThread.shutdown();
-    }
-
-    private static EventLoopGroup newThread(String name) {
-        return new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
     }
 }

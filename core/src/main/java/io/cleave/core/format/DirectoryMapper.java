@@ -87,6 +87,10 @@ final class DirectoryMapper {
                     .setId(passed.id())
                     .setGroup(passed.group())
                     .setMember(passed.member());
+        } else if (directory instanceof Directory.WillYouRoute question) {
+            proto.getWillYouRouteBuilder().setId(question.id()).setClient(question.client());
+        } else if (directory instanceof Directory.RoutingAnswer answer) {
+            proto.getRoutingAnswerBuilder().setId(answer.id()).setRoutes(answer.routes());
         } else if (directory instanceof Directory.PassedFetch passed) {
             proto.setPassedFetch(PassedFetchMapper.toProto(passed));
         } else if (directory instanceof Directory.PassedChange passed) {
@@ -161,6 +165,13 @@ final class DirectoryMapper {
                         proto.getPassedHeartbeat().getGroup(),
                         proto.getPassedHeartbeat().getMember(),
                         proto.getPassedHeartbeat().getGeneration());
+            case WILL_YOU_ROUTE ->
+                new Directory.WillYouRoute(
+                        proto.getWillYouRoute().getId(), proto.getWillYouRoute().getClient());
+            case ROUTING_ANSWER ->
+                new Directory.RoutingAnswer(
+                        proto.getRoutingAnswer().getId(),
+                        proto.getRoutingAnswer().getRoutes());
             case PASSED_LEAVE ->
                 new Directory.PassedLeave(
                         proto.getPassedLeave().getId(),

@@ -11,8 +11,22 @@ import io.cleave.core.bytes.ByteWriter;
 public record CommittedOffset(long offset, int leaderEpoch, String metadata, long topicLife) {
     public static final long ANY_LIFE = 0;
 
+    /**
+     * The metadata of an offset at which a member began to read, and which a gateway has stored in its name. It replaces no other
+     * offset. Clients are shown it without the metadata.
+     */
+    public static final String STARTING_POINT = "cleave:starting-point";
+
     public CommittedOffset(long offset, int leaderEpoch, String metadata) {
         this(offset, leaderEpoch, metadata.isEmpty() ? "" : metadata, ANY_LIFE);
+    }
+
+    boolean isStartingPoint() {
+        return metadata.equals(STARTING_POINT);
+    }
+
+    CommittedOffset asShown() {
+        return isStartingPoint() ? new CommittedOffset(offset, leaderEpoch, "", topicLife) : this;
     }
 
     public CommittedOffset inLife(long life) {

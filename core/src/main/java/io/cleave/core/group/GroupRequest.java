@@ -109,7 +109,11 @@ public sealed interface GroupRequest<R> {
 
         @Override
         public void serve(GroupCoordinator coordinator, Consumer<Left> answer) {
-            answer.accept(new Left(GroupError.NONE, coordinator.membership.leave(members)));
+            List<GroupError> errors = coordinator.membership.leave(members);
+            if (errors.contains(GroupError.NONE)) {
+                coordinator.offsets.dropStartingPointsIfUnused();
+            }
+            answer.accept(new Left(GroupError.NONE, errors));
         }
     }
 

@@ -58,6 +58,9 @@ final class Offsets {
             PutOffset change =
                     new PutOffset(each.getKey(), each.getValue(), group.age().minutes());
             PutOffset earlier = group.offsets().get(each.getKey());
+            if (each.getValue().isStartingPoint() && isPositionInSameLife(earlier, each.getValue())) {
+                continue;
+            }
             if (!change.equals(earlier) || group.pending().keys().contains(each.getKey())) {
                 changes.add(change);
                 moreBytes += Group.bytesOf(change) - Group.bytesOf(earlier);
@@ -76,6 +79,24 @@ final class Offsets {
         }
         changes.forEach(editor::apply);
         return GroupError.NONE;
+    }
+
+    /** kafkajs commits a negative offset to say that it has none. */
+    private static boolean isPositionInSameLife(@Nullable PutOffset stored, CommittedOffset other) {
+        return stored != null
+                && stored.committed().topicLife() == other.topicLife()
+                && stored.committed().offset() >= 0;
+    }
+
+    /** A group that has never committed begins afresh once its members have gone. */
+    void dropStartingPointsIfUnused() {
+        if (group.state() == GroupState.EMPTY
+                && editor.room.onDisk()
+                && group.pending().isEmpty()
+                && group.offsets().values().stream()
+                        .allMatch(each -> each.committed().isStartingPoint())) {
+            List.copyOf(group.offsets().keySet()).forEach(key -> editor.apply(new RemoveOffset(key)));
+        }
     }
 
     static boolean lengthensMetadata(PutOffset change, PutOffset earlier) {
@@ -111,7 +132,7 @@ final class Offsets {
         for (OffsetKey key : keys == null ? group.offsets().keySet() : keys) {
             PutOffset stored = group.offsets().get(key);
             if (stored != null) {
-                found.put(key, stored.committed());
+                found.put(key, stored.committed().asShown());
             }
         }
         return found;
@@ -146,6 +167,10 @@ final class Offsets {
         Age age = new Age(
                 group.age().minutes() + AGE_STEP.toMinutes(), group.age().emptySinceMinute());
         editor.apply(age);
+        // A member that has timed out may be about to come back.
+        if (age.minutes() - age.emptySinceMinute() > AGE_STEP.toMinutes()) {
+            dropStartingPointsIfUnused();
+        }
         boolean empty = group.state() == GroupState.EMPTY;
         long keptFrom = age.minutes() - AGE_STEP.toMinutes() - RETENTION.toMinutes();
         List<OffsetKey> old = group.offsets().values().stream()

@@ -43,6 +43,15 @@ public sealed interface Directory extends Message {
     /** It answers a {@link PassedLeave} too. */
     record HeartbeatAnswer(long id, int kafkaError) implements Directory {}
 
+    /**
+     * Asks a node to pass on the requests of a client that is to be shown one broker.
+     *
+     * @param client a hash of its token's name and its id
+     */
+    record WillYouRoute(long id, long client) implements Directory {}
+
+    record RoutingAnswer(long id, boolean routes) implements Directory {}
+
     /** A client's question for a group's offsets, from the node that the group has left. */
     record PassedFetch(long id, String group, boolean all, List<OffsetKey> keys, boolean requiresStable)
             implements Directory {}

@@ -9,6 +9,7 @@ import io.cleave.server.kafka.wire.KafkaRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
@@ -26,6 +27,7 @@ public final class ListOffsetsCall implements Call<ListOffsetsCall.Question> {
     private final byte isolationLevel;
     private final ListOffsetsResponseData response = new ListOffsetsResponseData();
     private final List<Question> questions = new ArrayList<>();
+    private Consumer<Question> listener = question -> {};
 
     public ListOffsetsCall(KafkaRequest request) {
         this.request = request;
@@ -53,6 +55,12 @@ public final class ListOffsetsCall implements Call<ListOffsetsCall.Question> {
                 }
             }
         }
+    }
+
+    /** The listener is given each question with its answer, before the client is. */
+    public ListOffsetsCall telling(Consumer<Question> newListener) {
+        listener = newListener;
+        return this;
     }
 
     @Override
@@ -113,6 +121,7 @@ public final class ListOffsetsCall implements Call<ListOffsetsCall.Question> {
 
     @Override
     public void finish() {
+        questions.forEach(listener);
         request.answer(response);
     }
 }

@@ -23,11 +23,26 @@ public final class VerbatimCall implements Call<RawMessage> {
     private @Nullable RawMessage lastResponse;
 
     private VerbatimCall(KafkaRequest request, OptionalLong hash, RetryPolicy policy) {
+        this(
+                RawMessage.of(request),
+                hash,
+                policy,
+                request::answer,
+                () -> request.hangUp("no node answered its " + request.api().key().name + " request"));
+    }
+
+    private VerbatimCall(
+            RawMessage body, OptionalLong hash, RetryPolicy policy, Consumer<RawMessage> onAnswer, Runnable onFailure) {
+        this.body = body;
         this.hash = hash;
         this.policy = policy;
-        body = RawMessage.of(request);
-        onAnswer = request::answer;
-        onFailure = () -> request.hangUp("no node answered its " + request.api().key().name + " request");
+        this.onAnswer = onAnswer;
+        this.onFailure = onFailure;
+    }
+
+    /** A request of the gateway's own to the owner of a hash, whose outcome no client is told. */
+    public static VerbatimCall ofGateway(long hash, RawMessage body, RetryPolicy policy, Runnable done) {
+        return new VerbatimCall(body, OptionalLong.of(hash), policy, response -> done.run(), done);
     }
 
     public static VerbatimCall toOwnerOf(long hash, KafkaRequest request, RetryPolicy policy) {

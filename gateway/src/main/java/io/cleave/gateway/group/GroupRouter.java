@@ -71,12 +71,18 @@ public final class GroupRouter {
 
     private final RequestLine line = new RequestLine();
     private final RepeatedCommits repeats = new RepeatedCommits();
+    private Optional<StartingPoints> starts = Optional.empty();
 
     /** @param waitingBytes for the joins and syncs of all the gateway's clients */
     public GroupRouter(Forwarder forwarder, MemoryPool waitingBytes, Address gateway) {
         this.forwarder = forwarder;
         this.waitingBytes = waitingBytes;
         this.gateway = gateway;
+    }
+
+    public GroupRouter noting(StartingPoints ofConnection) {
+        starts = Optional.of(ofConnection);
+        return this;
     }
 
     public void findCoordinator(KafkaRequest request) {
@@ -104,9 +110,13 @@ public final class GroupRouter {
     }
 
     public void sync(KafkaRequest request) {
+        SyncGroupRequestData sync = request.parse(new SyncGroupRequestData());
+        if (request.client().mayLoseItsStartingPoints()) {
+            starts.ifPresent(own -> own.synced(sync, line));
+        }
         forwardAndWait(
                 request,
-                request.parse(new SyncGroupRequestData()).groupId(),
+                sync.groupId(),
                 USUAL_REBALANCE_TIMEOUT,
                 raw -> raw.parse(new SyncGroupResponseData()).errorCode(),
                 new SyncGroupResponseData().setErrorCode(NO_ROOM));
@@ -160,6 +170,7 @@ public final class GroupRouter {
                         // It would never ask again, as it does after a lost connection.
                         request.hangUp("no node served the group's offsets in time");
                     } else {
+                        starts.ifPresent(own -> own.fetchedOffsets(asked.groupId(), response));
                         request.answer(response);
                     }
                 });
@@ -337,7 +348,7 @@ public final class GroupRouter {
         return commitHas(raw, NOT_COORDINATOR);
     }
 
-    private static boolean commitHas(RawMessage raw, short error) {
+    static boolean commitHas(RawMessage raw, short error) {
         return raw.parse(new OffsetCommitResponseData()).topics().stream()
                 .flatMap(topic -> topic.partitions().stream())
                 .anyMatch(partition -> partition.errorCode() == error);

@@ -24,7 +24,7 @@ enum Library {
         return List.of(command);
     }
 
-    /** Some clients join their group again whenever its coordinator changes, as they do with Kafka. A gateway hides that. */
+    /** Some clients join their group again when the node that they are connected to fails, as they do with Kafka. */
     boolean rejoinsAtANewCoordinator() {
         return this == KAFKAJS || this == SARAMA;
     }

@@ -96,6 +96,12 @@ class OtherClientsIT {
             awaitReads(copier -> true);
             writeDuring(() -> stock.move(topic));
         }
+        awaitReads(copier -> true);
+        for (Copier copier : copiers) {
+            assertThat(generationOf(copier.group()))
+                    .as("after planned moves, the generation of %s", copier)
+                    .isEqualTo(generations.get(copier));
+        }
         for (String topic : oneTopicInEachChild()) {
             awaitReads(copier -> true);
             var owner = stock.cluster().node(stock.ownerOf(topic));
@@ -123,15 +129,6 @@ class OtherClientsIT {
             }
         }
         softly.assertAll();
-
-        List<Copier> rebalanced = new ArrayList<>();
-        for (Copier copier : copiers.stream().filter(Copier::mayRebalance).toList()) {
-            if (!hasGeneration(copier.group(), Objects.requireNonNull(generations.get(copier)))) {
-                rebalanced.add(copier);
-            }
-        }
-        // They do so on Kafka too, as KafkaFaultsIT shows.
-        assertThat(rebalanced).isNotEmpty();
     }
 
     /** All the groups and targets lie in the routing partition that is split. */

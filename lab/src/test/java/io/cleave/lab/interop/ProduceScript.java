@@ -87,8 +87,7 @@ final class ProduceScript implements Script.Repeated {
                 Difference.of("append to an illegal name", Errors.INVALID_TOPIC_EXCEPTION),
                 Difference.of("*.logStartOffset", -1),
                 Difference.of("number other records under used numbers", Errors.OUT_OF_ORDER_SEQUENCE_NUMBER),
-                Difference.of("number a retry of the sixth last", Errors.DUPLICATE_SEQUENCE_NUMBER),
-                Difference.of("number a stranger that doesn't begin at 0", Errors.UNKNOWN_PRODUCER_ID));
+                Difference.of("number a retry of the sixth last", Errors.DUPLICATE_SEQUENCE_NUMBER));
     }
 
     private SimpleRecord record(long time, String value) {

@@ -222,6 +222,9 @@ class WireIT {
     @Test
     void aRetryIsStoredOnceEvenByANewOwnerAndTheOldOneSaysWhereToGo() throws IOException {
         try (RawClient before = RawClient.toOwner(stock, "retried")) {
+            before.call(
+                    new ApiVersionsRequestData().setClientSoftwareName("apache-kafka-java"),
+                    new ApiVersionsResponseData());
             assertThat(before.produce(numbered(1))).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
             assertThat(before.produce(numbered(1))).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
             assertThat(before.produce(numbered(0))).isEqualTo(Errors.NONE);

@@ -32,6 +32,8 @@ import io.cleave.server.kafka.fetch.LowWatermarks;
 import io.cleave.server.kafka.fetch.Watches;
 import io.cleave.server.kafka.group.GroupApis;
 import io.cleave.server.kafka.group.HeartbeatRelay;
+import io.cleave.server.kafka.home.HomeNodes;
+import io.cleave.server.kafka.home.InnerGatewayFactory;
 import io.cleave.server.kafka.login.KafkaPort;
 import io.cleave.server.kafka.memory.AppendGate;
 import io.cleave.server.kafka.memory.Limits;
@@ -74,6 +76,7 @@ import io.netty.util.concurrent.EventExecutorGroup;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.ServiceLoader;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -117,6 +120,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     private final TransactionAdminApi transactionAdmin;
     private final Function<Executor, GroupApis> groupApis;
     private final Optional<NodeAuthenticator> authenticator;
+    private final HomeNodes homes;
     private final KafkaPort port;
 
     public KafkaFront(
@@ -178,12 +182,20 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         groupApis = thread -> new GroupApis(groups, shares, relay, directory, tables, thread);
         Optional<Keys> keys = context.config().keys();
         authenticator = keys.map(own -> authenticatorOf(context, own));
+        homes = new HomeNodes(
+                self,
+                tables,
+                context.peers(),
+                ServiceLoader.load(InnerGatewayFactory.class)
+                        .findFirst()
+                        .map(provider -> provider.create(self.kafka(), keys, limits.halved(), pauses)));
+        context.peers().on(Directory.class, homes::receive);
         port = new KafkaPort(
                 limits,
                 budgets,
                 authenticator.map(each -> new KafkaPort.Security(keys.orElseThrow(), each)),
                 context.audit(),
-                Dispatcher::new);
+                () -> homes.serve(new Dispatcher()));
         detours.on(directory::receive);
         context.peers().on(Directory.class, detours::receive);
         context.peers().on(Directory.class, lister::receive);
@@ -241,6 +253,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     @Override
     public void close() {
         port.close();
+        homes.close();
         authenticator.ifPresent(NodeAuthenticator::close);
         queryThreads.close();
         aheadThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS);
@@ -286,6 +299,8 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
             Runnable work = handlerOf(request);
             if (request.api() == Api.PRODUCE || request.api() == Api.API_VERSIONS) {
                 work.run();
+            } else if (request.api() == Api.METADATA || request.api() == Api.FIND_COORDINATOR) {
+                request.after(homes.findFor(request), thread, work);
             } else if (request.api() == Api.END_TXN) {
                 request.after(turns.turnOf(request), Runnable::run, work);
             } else if (request.api().changesTopics() || request.api().changesTransactions()) {

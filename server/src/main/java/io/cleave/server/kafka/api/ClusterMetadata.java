@@ -17,7 +17,9 @@ import io.cleave.server.kafka.topic.Controller;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
@@ -31,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterMetadata {
     private final NodeInfo self;
     private final Table table;
+    private final Optional<NodeInfo> home;
 
     /** Shared by all the one-partition topics of a route, which saves most of a long list's memory. */
     private final Map<Route, List<MetadataResponsePartition>> partitions = new HashMap<>();
@@ -38,6 +41,12 @@ public final class ClusterMetadata {
     private final Map<Integer, ReplicaSet> replicaSets = new HashMap<>();
 
     public ClusterMetadata(NodeInfo self, Table table) {
+        this(self, table, Optional.empty());
+    }
+
+    /** @param home is shown as the leader of every partition, even of one that has no owner just now */
+    ClusterMetadata(NodeInfo self, Table table, Optional<NodeInfo> home) {
+        this.home = home;
         this.self = self;
         this.table = table;
     }
@@ -98,7 +107,7 @@ public final class ClusterMetadata {
      */
     void standInForEvictedNodes(MetadataResponseData response) {
         for (Member member : table.members()) {
-            if (!member.live() && member.id() != self.id()) {
+            if (!isListed(member) && member.id() != self.id()) {
                 response.brokers().add(broker(self).setNodeId(member.id()));
             }
         }
@@ -118,11 +127,16 @@ public final class ClusterMetadata {
         var brokers = new MetadataResponseBrokerCollection(table.members().size() + 2);
         brokers.add(broker(self));
         for (Member member : table.members()) {
-            if (member.live() && member.id() != self.id()) {
+            if (isListed(member) && member.id() != self.id()) {
                 brokers.add(broker(member.info()));
             }
         }
         return brokers;
+    }
+
+    /** A home may have been evicted since it was chosen. */
+    private boolean isListed(Member member) {
+        return member.live() || home.filter(node -> node.id() == member.id()).isPresent();
     }
 
     /** While there is no controller this node stands in, so that topics can still be created. */
@@ -139,6 +153,25 @@ public final class ClusterMetadata {
     }
 
     private MetadataResponsePartition partitionOn(Route route) {
+        MetadataResponsePartition partition = atOwner(route);
+        // Without an epoch, a move is no news.
+        home.ifPresent(node -> partition
+                .setErrorCode(Errors.NONE.code())
+                .setLeaderId(node.id())
+                .setLeaderEpoch(-1)
+                .setIsrNodes(ledBy(node.id(), partition.isrNodes(), partition.replicaNodes()))
+                .setReplicaNodes(ledBy(node.id(), partition.replicaNodes(), partition.replicaNodes())));
+        return partition;
+    }
+
+    /** Puts the node first. If it is no replica it takes the owner's place, so that tools count the copies rightly. */
+    private static List<Integer> ledBy(int node, List<Integer> some, List<Integer> replicas) {
+        return Stream.concat(Stream.of(node), some.stream().skip(replicas.contains(node) ? 0 : 1))
+                .distinct()
+                .toList();
+    }
+
+    private MetadataResponsePartition atOwner(Route route) {
         Member owner = table.member(route.node());
         if (owner == null || !owner.live()) {
             return leaderless((int) route.epoch());

@@ -54,7 +54,13 @@ public final class MetadataApi {
 
     /** All that the answer to a request depends on. */
     private record Question(
-            HashCode body, short version, String token, Scope scope, boolean mayBeLate, boolean listsEvicted) {}
+            HashCode body,
+            short version,
+            String token,
+            Scope scope,
+            boolean mayBeLate,
+            boolean listsEvicted,
+            Optional<NodeInfo> home) {}
 
     private record Findings(List<ClusterMetadata.Entry> entries, SharedResponse response) {}
 
@@ -115,7 +121,8 @@ public final class MetadataApi {
                 request.access().principalName(),
                 request.access().scope(),
                 lateRequests.mayBeLate(request),
-                request.client().needsEvictedNodesListed());
+                request.client().needsEvictedNodesListed(),
+                request.home());
         request.memory().deferParsing();
         var place = wideRequests.join(
                 question,
@@ -149,8 +156,8 @@ public final class MetadataApi {
             return CompletableFuture.completedFuture(Optional.empty());
         }
         return find(request, topicsOf(request, asked), asked.allowAutoTopicCreation(), lateRequests, thread)
-                .thenApply(entries ->
-                        Optional.of(new Findings(entries, new SharedResponse(() -> describe(entries, listsEvicted)))));
+                .thenApply(entries -> Optional.of(new Findings(
+                        entries, new SharedResponse(() -> describe(entries, listsEvicted, request.home())))));
     }
 
     private void handleAlone(
@@ -319,8 +326,9 @@ public final class MetadataApi {
         }
     }
 
-    private MetadataResponseData describe(List<ClusterMetadata.Entry> topics, boolean listsEvicted) {
-        ClusterMetadata cluster = new ClusterMetadata(self, tables.get());
+    private MetadataResponseData describe(
+            List<ClusterMetadata.Entry> topics, boolean listsEvicted, Optional<NodeInfo> home) {
+        ClusterMetadata cluster = new ClusterMetadata(self, tables.get(), home);
         MetadataResponseData response = cluster.describe(topics);
         if (listsEvicted) {
             cluster.standInForEvictedNodes(response);
@@ -330,7 +338,7 @@ public final class MetadataApi {
 
     private void answer(KafkaRequest request, List<ClusterMetadata.Entry> topics) {
         MetadataResponseData response =
-                describe(topics, !topics.isEmpty() && request.client().needsEvictedNodesListed());
+                describe(topics, !topics.isEmpty() && request.client().needsEvictedNodesListed(), request.home());
         if (request.tags().ringVersion().isPresent() && !ringUpdates.attach(request, response)) {
             refreshTable.run();
         }

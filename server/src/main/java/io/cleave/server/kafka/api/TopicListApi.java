@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -187,10 +188,7 @@ public final class TopicListApi {
         }
         if (page.next().isEmpty()
                 && page.topics().stream().mapToLong(TopicInfo::partitions).sum() <= everything.maxNames()) {
-            ClusterMetadata metadata = new ClusterMetadata(self, tables.get());
-            SharedResponse response = new SharedResponse(() -> metadata.describe(
-                    page.topics().stream().map(ClusterMetadata.Entry::of).toList()));
-            new Handout(query, askers, response).next();
+            new Handout(query, askers, page).next();
             return;
         }
         if (page.timedOut()) {
@@ -217,16 +215,31 @@ public final class TopicListApi {
     private final class Handout {
         private final ListQuery query;
         private final Queue<KafkaRequest> askers;
-        private final SharedResponse response;
+        private final ListPage page;
+        private final Table table = tables.get();
         private final long beganAtNanos = System.nanoTime();
 
         /** The asker whose token has no memory just now. */
         private @Nullable KafkaRequest blocked;
 
-        Handout(ListQuery query, Queue<KafkaRequest> askers, SharedResponse response) {
+        private @Nullable SharedResponse response;
+        private Optional<NodeInfo> homeInResponse = Optional.empty();
+
+        Handout(ListQuery query, Queue<KafkaRequest> askers, ListPage page) {
             this.query = query;
             this.askers = askers;
-            this.response = response;
+            this.page = page;
+        }
+
+        private SharedResponse responseWith(Optional<NodeInfo> home) {
+            if (response == null || !home.equals(homeInResponse)) {
+                homeInResponse = home;
+                response = new SharedResponse(() -> new ClusterMetadata(self, table, home)
+                        .describe(page.topics().stream()
+                                .map(ClusterMetadata.Entry::of)
+                                .toList()));
+            }
+            return response;
         }
 
         void next() {
@@ -254,7 +267,7 @@ public final class TopicListApi {
         private void answer(KafkaRequest asker) {
             if (asker.equals(blocked)) {
                 blocked = null;
-                asker.guarded(() -> asker.answer(response));
+                asker.guarded(() -> asker.answer(responseWith(asker.home())));
                 // By way of the connection's thread, which has charged the budget for the answer by then.
                 asker.onIoThread(() -> thread.execute(this::next));
             }
@@ -283,9 +296,10 @@ public final class TopicListApi {
         }
     }
 
-    /** So that the list is encoded only once for each version. */
+    /** So that the list is encoded only once for each version and home. */
     private static Queue<KafkaRequest> byVersion() {
-        return new PriorityQueue<>(Comparator.comparingInt(KafkaRequest::version));
+        return new PriorityQueue<>(Comparator.comparingInt(KafkaRequest::version)
+                .thenComparingInt(asker -> asker.home().map(NodeInfo::id).orElse(-1)));
     }
 
     /** Rests as long as the listing took, or clients that ask without a pause would keep a core busy. */

@@ -68,6 +68,20 @@ public final class Client {
         return isJava();
     }
 
+    /**
+     * It loses records when a partition or a group changes its broker. kafkajs repeats a refused send only at the brokers that haven't
+     * answered it, and both it and Sarama drop their positions when they rejoin. They are known by the versions in which they ask
+     * for leaders and coordinators, which no name that an application sets can change.
+     */
+    public boolean needsOneBroker() {
+        return mayHaveAHome() && !shown.hasOldestGreeting && (shown.asksInVersionsForOneBroker || looksLikeSarama());
+    }
+
+    /** Whether another of its connections may be one that {@link #needsOneBroker}. */
+    public boolean mayHaveAHome() {
+        return mayKnowStandIns();
+    }
+
     // Appends
 
     /** When it times a batch out, it renumbers those behind it, and any of them that is stored already is stored again. */
@@ -146,6 +160,11 @@ public final class Client {
     /** Its admin client goes on sending a group's changes to the first coordinator that it found, whatever that answers. */
     public boolean keepsItsFirstCoordinator() {
         return mayBeLibrdkafka();
+    }
+
+    /** It may rejoin its group when it loses its broker, and then start again at the end of each partition that has no commit. */
+    public boolean mayLoseItsStartingPoints() {
+        return !recoversFromRefusals() && !isLibrdkafka();
     }
 
     /** It repeats commits by itself, and may send them behind younger ones. */

@@ -24,6 +24,7 @@ public final class ClientKind {
 
     volatile Client.Software software = Client.Software.UNNAMED;
     volatile boolean hasOldestGreeting;
+    volatile boolean asksInVersionsForOneBroker;
     volatile boolean producer;
     volatile boolean onlyAdministers = true;
     volatile boolean endFollowsAnAddition;
@@ -53,6 +54,11 @@ public final class ClientKind {
     public void note(ApiKeys request, short version, int correlationId, long nowNanos) {
         if (request == ApiKeys.API_VERSIONS && version == 0) {
             hasOldestGreeting = true;
+        }
+        // Sarama's, and the two newest that kafkajs speaks.
+        if ((request == ApiKeys.METADATA && (version == 5 || version == 6))
+                || (request == ApiKeys.FIND_COORDINATOR && version == 2)) {
+            asksInVersionsForOneBroker = true;
         }
         // librdkafka numbers its requests to a group's coordinator from 1, and counts on when it reconnects, even to
         // another node.

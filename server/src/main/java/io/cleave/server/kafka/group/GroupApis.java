@@ -46,7 +46,11 @@ public final class GroupApis {
         }
         inOrder(
                 request,
-                () -> FindCoordinatorApi.handle(request, group -> FindCoordinatorApi.ownerIn(tables.get(), group)));
+                () -> FindCoordinatorApi.handle(
+                        request,
+                        group -> request.home()
+                                .map(home -> new FindCoordinatorApi.Location(home.id(), home.kafka()))
+                                .or(() -> FindCoordinatorApi.ownerIn(tables.get(), group))));
     }
 
     public void join(KafkaRequest request) {

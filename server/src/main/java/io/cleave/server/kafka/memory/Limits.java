@@ -41,6 +41,11 @@ public record Limits(
         return small ? SMALL : forCores(Runtime.getRuntime().availableProcessors());
     }
 
+    /** For the gateway inside a node, whose memory comes on top of the node's. */
+    public Limits halved() {
+        return new Limits(threads, connections, requestBytes / 2, responseBytes / 2, fetchBytes, sessionTopics / 2);
+    }
+
     /** Requests that wait for another owner share the memory of the node's own clients, and mustn't hold those up. */
     public int relayedRequestBytes() {
         return requestBytes / 4;

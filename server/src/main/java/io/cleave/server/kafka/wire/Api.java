@@ -210,6 +210,11 @@ public enum Api {
         return target;
     }
 
+    /** Whether a client sends it to a partition's leader or a group's coordinator. */
+    public boolean isForAnOwner() {
+        return target == TOPIC_OWNER || target == GROUP_OWNER;
+    }
+
     public Ordering ordering() {
         return ordering;
     }

@@ -10,6 +10,7 @@ import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.kafka.wire.OpenRequests.Slot;
 import io.cleave.server.net.PendingChannels;
 import io.cleave.server.security.Principal;
+import io.cleave.server.security.Throttles;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -23,6 +24,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,7 +51,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     private final WrongNodeDetector wrongNode = new WrongNodeDetector();
     private final ClientKind clientKind = new ClientKind();
     private final Greeting greeting = new Greeting();
-    final MemoryPools budgets;
+    volatile MemoryPools budgets;
     private final ConnectionHandler handler;
     private final Principal principal;
     private final Runnable principalEnded = () -> hangUp("its token was revoked, or has another scope now");
@@ -58,6 +61,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     private final Outbox outbox;
     private final Future<?> watchdog;
     private final IdleConnections.Entry place;
+    private volatile @Nullable Supplier<@Nullable Throttles> ownersThrottles;
     private boolean used;
     private boolean closed;
 
@@ -192,6 +196,27 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
     Principal principal() {
         return principal;
+    }
+
+    /** From any thread. Null if there is no quota. */
+    @Nullable
+    Throttles throttlesFor(Api api) {
+        Supplier<@Nullable Throttles> ofOwners = ownersThrottles;
+        return ofOwners != null && api.isForAnOwner() ? ofOwners.get() : principal.throttles();
+    }
+
+    boolean hasOnlyOneRequest() {
+        return open.count() == 1 && outbox.isEmpty();
+    }
+
+    /** See {@link GatewayEntry}. */
+    void passOn(MemoryPools gatewaysBudgets, Supplier<@Nullable Throttles> throttles) {
+        budgets = gatewaysBudgets.shareOf(principal);
+        ownersThrottles = throttles;
+    }
+
+    void schedule(Duration delay, Runnable task) {
+        var unused = channel.eventLoop().schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     /** From any thread. */

@@ -3,7 +3,6 @@ package io.cleave.server.kafka.wire;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPool;
-import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.kafka.wire.OpenRequests.Slot;
 import io.cleave.server.security.Principal;
 import io.cleave.server.security.Throttles;
@@ -28,7 +27,6 @@ final class Inbox {
 
     private final Connection connection;
     private final Channel channel;
-    private final MemoryPools budgets;
     private final OpenRequests open;
     private final Throttler throttler = new Throttler();
     private final Frames frames = new Frames();
@@ -55,7 +53,6 @@ final class Inbox {
     Inbox(Connection connection, Channel channel, OpenRequests open) {
         this.connection = connection;
         this.channel = channel;
-        this.budgets = connection.budgets;
         this.open = open;
         gateOpened = () -> connection.post(this::resume);
     }
@@ -172,8 +169,8 @@ final class Inbox {
             return false;
         }
         Principal principal = connection.principal();
-        Throttles throttles = principal.throttles();
         Api api = Api.withKey(frames.waitingApiKey());
+        Throttles throttles = connection.throttlesFor(api);
         if (length > Limits.MAX_REQUEST_BYTES && api != Api.PRODUCE) {
             throw new MalformedException("a %s request of %d bytes; only Produce may have over %d"
                     .formatted(api.key().name, length, Limits.MAX_REQUEST_BYTES));
@@ -182,17 +179,17 @@ final class Inbox {
         boolean mayBeWide = api.footprint() == Api.Footprint.BY_PARTITIONS;
         long delay = throttles == null ? 0 : throttler.delay(throttles, kind, length);
         if (mayBeWide) {
-            delay = Math.max(delay, budgets.wide().delay(principal.name(), length, connection.nanos()));
+            delay = Math.max(delay, connection.budgets.wide().delay(principal.name(), length, connection.nanos()));
         }
         if (delay > 0) {
             pause(delay);
             return false;
         }
-        if (kind == Throttles.Kind.WRITE && !budgets.appends().pass(gateOpened)) {
+        if (kind == Throttles.Kind.WRITE && !connection.budgets.appends().pass(gateOpened)) {
             awaitingBudget = true;
             return false;
         }
-        if (api == Api.PRODUCE && !hasTurn && !budgets.appends().takeTurn(principal, length, gateOpened)) {
+        if (api == Api.PRODUCE && !hasTurn && !connection.budgets.appends().takeTurn(principal, length, gateOpened)) {
             hasTurn = true;
             awaitingBudget = true;
             return false;
@@ -201,10 +198,10 @@ final class Inbox {
         if (throttles != null) {
             throttle(throttler.begin(throttles, kind, length));
         }
-        MemoryPool budget = budgets.forRequest(length, frames.isWhole(length));
+        MemoryPool budget = connection.budgets.forRequest(length, frames.isWhole(length));
         Slot slot = new Slot(budget, length);
         if (mayBeWide) {
-            slot.endGarbage = budgets.wide().begin(principal.name(), length, connection.nanos());
+            slot.endGarbage = connection.budgets.wide().begin(principal.name(), length, connection.nanos());
             slot.whenReleased(slot.endGarbage);
         }
         awaitingBudget = !budget.take(slot.cost, () -> connection.post(() -> admitAfterWait(slot)));

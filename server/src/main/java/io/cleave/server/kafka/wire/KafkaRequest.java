@@ -1,11 +1,13 @@
 package io.cleave.server.kafka.wire;
 
 import io.cleave.core.bytes.MalformedException;
+import io.cleave.core.table.NodeInfo;
 import io.cleave.server.kafka.clients.Client;
 import io.cleave.server.kafka.clients.OldCommits;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -31,6 +33,7 @@ public final class KafkaRequest {
     private ByteBuffer frame;
     private final RingTags tags = new RingTags();
     private final Lateness lateness;
+    private @Nullable NodeInfo home;
 
     KafkaRequest(
             Connection connection,
@@ -64,6 +67,16 @@ public final class KafkaRequest {
     /** Ask it how the client behaves, and never which client it is. */
     public Client client() {
         return new Client(connection.clientKind(), api.key(), version, this::clientId);
+    }
+
+    /** The node that its answer is to name as every leader or coordinator, if its client is shown only one. */
+    public Optional<NodeInfo> home() {
+        return Optional.ofNullable(home);
+    }
+
+    /** Before it goes to its handler. */
+    public void setHome(NodeInfo node) {
+        home = node;
     }
 
     public RequestAccess access() {

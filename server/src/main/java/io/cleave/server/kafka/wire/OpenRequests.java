@@ -19,7 +19,7 @@ final class OpenRequests {
 
     /** A request's place in the order of responses. */
     static final class Slot {
-        final MemoryPool budget;
+        MemoryPool budget;
         final int cost;
         long admittedAtNanos;
 
@@ -89,6 +89,12 @@ final class OpenRequests {
             second.run();
         }
 
+        void moveTo(MemoryPool other) {
+            other.charge(held);
+            budget.giveBack(held);
+            budget = other;
+        }
+
         void release() {
             budget.giveBack(held);
             held = 0;
@@ -116,6 +122,10 @@ final class OpenRequests {
 
     boolean hasRoom() {
         return queries < MAX_QUERIES && bytes < maxBytes;
+    }
+
+    int count() {
+        return started.size();
     }
 
     boolean isEmpty() {

@@ -3,7 +3,6 @@ package io.cleave.server.kafka.wire;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.server.kafka.memory.LargeResponses;
 import io.cleave.server.kafka.memory.MemoryPool;
-import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.kafka.wire.OpenRequests.Slot;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -20,7 +19,6 @@ final class Outbox {
 
     private final Connection connection;
     private final Channel channel;
-    private final MemoryPools budgets;
     private final OpenRequests open;
     private final LargeResponses.Account toQueries;
     private final LargeResponses.Account toAppends;
@@ -34,16 +32,17 @@ final class Outbox {
     Outbox(Connection connection, Channel channel, OpenRequests open) {
         this.connection = connection;
         this.channel = channel;
-        this.budgets = connection.budgets;
         this.open = open;
-        toQueries = budgets.toQueries().new Account(connection.principal().name());
-        toAppends = budgets.toAppends().new Account(connection.principal().name());
+        toQueries = connection.budgets.toQueries()
+        .new Account(connection.principal().name());
+        toAppends = connection.budgets.toAppends()
+        .new Account(connection.principal().name());
         progressAtNanos = connection.nanos();
     }
 
     void close() {
         closed = true;
-        open.discard(budgets.responses());
+        open.discard(connection.budgets.responses());
         toQueries.close();
         toAppends.close();
     }
@@ -59,7 +58,7 @@ final class Outbox {
 
     /** A client isn't to blame for answers that wait here behind an earlier request, but may not keep memory that is getting short. */
     void excuseHeldAnswers() {
-        MemoryPool responses = budgets.responses();
+        MemoryPool responses = connection.budgets.responses();
         boolean canSpare = unsentBytes <= LargeResponses.SMALL_BYTES || responses.isMostlyFree();
         if (open.holdsBack(unsentBytes) && canSpare && !responses.isContended()) {
             progressAtNanos = connection.nanos();
@@ -89,7 +88,7 @@ final class Outbox {
     boolean isBackedUp() {
         return unsentBytes >= MAX_UNSENT_BYTES
                 || (unsentBytes >= MAX_UNSENT_BYTES_WHEN_SHORT
-                        && budgets.responses().isUsedTwiceOver());
+                        && connection.budgets.responses().isUsedTwiceOver());
     }
 
     void send(Slot slot, ByteBuf response) {
@@ -107,7 +106,7 @@ final class Outbox {
             progressAtNanos = connection.nanos();
         }
         unsentBytes += response.readableBytes();
-        budgets.responses().charge(response.readableBytes());
+        connection.budgets.responses().charge(response.readableBytes());
         if (!flushDue) {
             // Behind the answers that are already queued, so that they share one system call.
             flushDue = connection.post(this::flush);
@@ -139,7 +138,7 @@ final class Outbox {
         }
         unsentBytes -= bytes;
         progressAtNanos = connection.nanos();
-        budgets.responses().giveBack(bytes);
+        connection.budgets.responses().giveBack(bytes);
         if (mayHaveBeenFull) {
             connection.post(connection.inbox()::startRequests);
         }

@@ -25,6 +25,12 @@ public final class RequestMemory {
         return pool.shareOf(connection.principal());
     }
 
+    /** For the I/O thread, before any work on the request. */
+    void moveTo(MemoryPool budget) {
+        slot.moveTo(budget);
+        slot.endGarbage.run();
+    }
+
     /** For one of the {@link CostlyRequests}. Call it once. Completes on any thread, and the turn lasts until the answer. */
     public CompletableFuture<Void> awaitTurn() {
         CostlyRequests.Turn turn = connection

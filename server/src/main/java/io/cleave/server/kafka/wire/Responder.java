@@ -17,7 +17,7 @@ import org.apache.kafka.common.protocol.ObjectSerializationCache;
 /** Charges one request's answer to its token's quota, encodes it, and hands it to the connection. For any thread. */
 record Responder(Connection connection, Slot slot, Api api, short version, int correlationId, long arrivedAtNanos) {
     void answer(ApiMessage response) {
-        Throttles throttles = connection.principal().throttles();
+        Throttles throttles = connection.throttlesFor(api);
         int pauseMillis = throttles == null
                 ? 0
                 : chargeForResponse(throttles, () -> response.size(new ObjectSerializationCache(), version));
@@ -38,7 +38,7 @@ record Responder(Connection connection, Slot slot, Api api, short version, int c
                         api.key().responseHeaderVersion(version))
                 .buffer();
         int size = header.remaining() + body.remaining();
-        Throttles throttles = connection.principal().throttles();
+        Throttles throttles = connection.throttlesFor(api);
         if (throttles != null) {
             chargeForResponse(throttles, () -> size);
         }

@@ -1,0 +1,18 @@
+package io.cleave.gateway;
+
+import io.cleave.core.ring.Address;
+import io.cleave.server.kafka.home.InnerGateway;
+import io.cleave.server.kafka.home.InnerGatewayFactory;
+import io.cleave.server.kafka.memory.Limits;
+import io.cleave.server.process.PauseDetector;
+import io.cleave.server.security.Keys;
+import java.util.List;
+import java.util.Optional;
+
+/** Gives a node its gateway, which learns the ring from that node. {@code META-INF/services} names this class. */
+public final class InnerGatewayProvider implements InnerGatewayFactory {
+    @Override
+    public InnerGateway create(Address node, Optional<Keys> keys, Limits limits, PauseDetector pauses) {
+        return new Sessions(new GatewayOptions(List.of(node), node, node, keys, limits), pauses);
+    }
+}

@@ -1,0 +1,76 @@
+package io.cleave.gateway;
+
+import io.cleave.core.ring.Address;
+import io.cleave.gateway.api.SingleBroker;
+import io.cleave.gateway.fetch.FetchMemory;
+import io.cleave.server.kafka.home.InnerGateway;
+import io.cleave.server.kafka.memory.MemoryPool;
+import io.cleave.server.kafka.memory.MemoryPools;
+import io.cleave.server.kafka.order.Senders;
+import io.cleave.server.process.PauseDetector;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The threads, memory and connections to the cluster that all of a gateway's clients share, whichever port they come to. */
+final class Sessions implements InnerGateway {
+    private final EventLoopGroup appendThread = newThread("gateway-append");
+    final EventLoopGroup queryThread = newThread("gateway-query");
+    private final ExecutorService listThread =
+            Executors.newSingleThreadExecutor(new DefaultThreadFactory("gateway-list", true));
+
+    private final Senders senders = new Senders();
+    private final PauseDetector pauses;
+    private final MemoryPools budgets;
+    private final SingleBroker broker;
+    final Upstreams upstreams;
+
+    Sessions(GatewayOptions options, PauseDetector pauses) {
+        this.pauses = pauses;
+        budgets = MemoryPools.of(options.limits());
+        broker = new SingleBroker(options.advertised());
+        upstreams = new Upstreams(new Upstream.Shared(
+                options,
+                appendThread.next(),
+                queryThread.next(),
+                listThread,
+                budgets,
+                new AtomicLong(),
+                new MemoryPool(Runtime.getRuntime().maxMemory() / 8),
+                new FetchMemory(options.limits()),
+                broker));
+    }
+
+    @Override
+    public Session newSession() {
+        return new ClientSession(upstreams, broker, pauses, senders.connected());
+    }
+
+    @Override
+    public MemoryPools budgets() {
+        return budgets;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> canConnectTo(Address node) {
+        return CompletableFuture.supplyAsync(() -> ClusterProbe.connects(queryThread, node), queryThread)
+                .thenCompose(result -> result);
+    }
+
+    @Override
+    public void close() {
+        appendThread.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        queryThread.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        listThread.shutdown();
+    }
+
+    static EventLoopGroup newThread(String name) {
+        return new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+    }
+}
