@@ -29,52 +29,66 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | bug | status |
 | --- | --- |
 | [After a failover had ended, an idle librdkafka admin client's next call failed](bugs/admin-refused-after-failover.md) | partly fixed |
+| [Late changes are ordered less well during an upgrade from 5ad369d](bugs/late-changes-during-upgrade.md) | partly fixed |
+| [A healthy admin client that sets a value back can have its connection closed](bugs/healthy-edit-refused.md) | partly fixed |
+| [After a topic is created again, kafkajs's first commit for it is refused and not repeated](bugs/kafkajs-commit-dropped.md) | partly fixed |
+| [An exception in a task or a callback leaves work undone in silence](bugs/kb16-swallowed-exceptions.md) | partly fixed |
+| [The memory reserve for failovers has holes](bugs/kb21-holes-in-the-reserve.md) | partly fixed |
+| [While one topic has no owner, a Java producer with its own client id may not get at its healthy topics](bugs/named-producer-held-up.md) | partly fixed |
+| [librdkafka's deletion of a topic got NOT_CONTROLLER on a cluster without faults](bugs/rdkafka-not-controller.md) | partly fixed |
+| [A move of the controller shows to librdkafka's admin clients that never delete](bugs/gateway-closes-admins-that-never-delete.md) | open |
+| [A rebuilt disk can hold twice the size limit](bugs/rebuilt-disk-exceeds-limit.md) | open |
+| [An admin client failed after another one with the same id had touched the topic](bugs/same-id-admin-refused.md) | partly fixed |
+| [Groups that commit faster than the write rate lose their members](bugs/write-rate-expels-members.md) | open |
+| [librdkafka's transactions can fail although they have time left](bugs/rdkafka-transactions-fail-under-faults.md) | open |
 | [On BookKeeper, records couldn't be read while the metadata store was away](bugs/bookkeeper-reads-need-the-store.md) | a limit of the fault model |
 | [A commit for a deleted topic made its group skip a new topic's records](bugs/commit-reaches-new-topic.md) | settled |
 | [Clients of one token can keep each other's large requests waiting](bugs/clients-of-one-token-share-memory.md) | settled |
-| [Nodes that are cut off together go on acknowledging after an accepted loss](bugs/cut-off-nodes-outlive-their-epoch.md) | fixed |
 | [A retry is stored twice once its topic has forgotten the producer](bugs/forgotten-producer-stores-twice.md) | settled |
-| [An idempotent Sarama or kafkajs producer could never write again to a topic that had forgotten it](bugs/forgotten-sarama-and-kafkajs-fail.md) | fixed |
-| [A fork that was refused took over the original's ensemble after its next election](bugs/fork-takes-ensemble.md) | fixed |
-| [An owner that hears late of a longer retention trims by the old one](bugs/longer-retention-heard-late.md) | fixed |
-| [Late changes are ordered less well during an upgrade from 5ad369d](bugs/late-changes-during-upgrade.md) | partly fixed |
-| [A gateway's held change that nobody repeated acts after a restart of all nodes](bugs/unrepeated-change-outlasts-restart.md) | fixed |
-| [Shortening the cluster's retention can override a topic's longer one](bugs/shortening-overrides-topic-retention.md) | fixed |
-| [A healthy admin client that sets a value back can have its connection closed](bugs/healthy-edit-refused.md) | partly fixed |
-| [After a topic is created again, kafkajs's first commit for it is refused and not repeated](bugs/kafkajs-commit-dropped.md) | partly fixed |
 | [A topic's own retention stops while the disks are full](bugs/full-disks-stop-topic-retention.md) | settled |
 | [Java's idempotent producer stores records twice when a batch fails just as its delivery timeout ends](bugs/java-timeout-stores-twice.md) | settled |
 | [A send of kafkajs's that repeats another's numbers and contents is stored only once](bugs/kafkajs-same-contents.md) | settled |
-| [A list of groups that is asked of the nodes directly can be short](bugs/kb12-group-list-misses.md) | fixed |
-| [After an old backup was restored, kept topics stayed unreadable and nothing expired](bugs/old-backup-stops-expiry.md) | fixed |
-| [A healthy node exited when its session with the store ended](bugs/session-end-stops-node.md) | fixed |
-| [A list of groups was empty after the lister's short eviction](bugs/group-list-empty-after-short-eviction.md) | fixed |
-| [An exception in a task or a callback leaves work undone in silence](bugs/kb16-swallowed-exceptions.md) | partly fixed |
 | [An older client writes to another cluster that has taken its cluster's address](bugs/kb14-another-cluster-at-the-address.md) | settled |
 | [With one of a log's three disks away, restarting a second makes its partitions wait](bugs/kb17-restart-waits-for-third-disk.md) | a limit of the fault model |
-| [A very large group that is connected directly stalls after a split](bugs/kb20-large-group-stalls.md) | fixed |
-| [The memory reserve for failovers has holes](bugs/kb21-holes-in-the-reserve.md) | partly fixed |
 | [Appends wait for an owner that their client can't reach](bugs/kb25-unreachable-owner.md) | settled |
 | [Ledgers don't age on a node that never runs for three minutes](bugs/kb26-short-runs-age-nothing.md) | settled |
 | [On stock BookKeeper, one rolled-back bookie dropped acknowledged appends](bugs/kb3-rolled-back-stock-bookie.md) | a limit of the fault model |
 | [kafkajs and Sarama rebalance, and read records again, when their group changes its node](bugs/kb31-rejoin-at-a-new-coordinator.md) | settled |
 | [A healthy node that is held up for a second is evicted](bugs/kb32-healthy-nodes-evicted.md) | settled |
 | [Two bad disks of an open ledger can end it early, and nothing notices](bugs/kb6-two-bad-disks-of-a-ledger.md) | a limit of the fault model |
+| [A record that is too large can make librdkafka's idempotent producer store other records twice](bugs/large-record-duplicates-rdkafka.md) | settled |
+| [A stored record with millions of headers exhausts a Java reader's heap](bugs/many-headers-exhaust-readers.md) | settled |
+| [librdkafka's repeat of an older commit undid a confirmed one](bugs/rdkafka-repeats-older-commit.md) | settled |
+| [librdkafka's idempotent producer stores records twice once any of its records has timed out](bugs/rdkafka-timeout-stores-twice.md) | settled |
+| [A stock client's late change can act if nothing shows that it was given up](bugs/late-request-without-a-trace.md) | settled |
+| [A restore gives up a moved ledger whose holders aren't running](bugs/moved-ledger-of-absent-node.md) | a limit of the fault model |
+| [An older store is believed while all who know better are away](bugs/older-store-unnoticed.md) | a limit of the fault model |
+| [An overwrite of the file being written is missed if it falls within one of the node's own writes](bugs/overwrite-within-a-write.md) | a limit of the fault model |
+| [Splits and failovers wait for half of the nodes after the store restarts or elects](bugs/restarted-store-waits-for-nodes.md) | a limit of the fault model |
+| [A wiped store is seeded again if every process that is asked is empty too](bugs/second-ring-beside-unlisted-nodes.md) | a limit of the fault model |
+| [Two store members that are rolled back together can outvote the one that is right](bugs/two-members-rolled-back.md) | a limit of the fault model |
+| [Nodes that are cut off together go on acknowledging after an accepted loss](bugs/cut-off-nodes-outlive-their-epoch.md) | fixed |
+| [An idempotent Sarama or kafkajs producer could never write again to a topic that had forgotten it](bugs/forgotten-sarama-and-kafkajs-fail.md) | fixed |
+| [A fork that was refused took over the original's ensemble after its next election](bugs/fork-takes-ensemble.md) | fixed |
+| [An owner that hears late of a longer retention trims by the old one](bugs/longer-retention-heard-late.md) | fixed |
+| [A gateway's held change that nobody repeated acts after a restart of all nodes](bugs/unrepeated-change-outlasts-restart.md) | fixed |
+| [Shortening the cluster's retention can override a topic's longer one](bugs/shortening-overrides-topic-retention.md) | fixed |
+| [A list of groups that is asked of the nodes directly can be short](bugs/kb12-group-list-misses.md) | fixed |
+| [After an old backup was restored, kept topics stayed unreadable and nothing expired](bugs/old-backup-stops-expiry.md) | fixed |
+| [A healthy node exited when its session with the store ended](bugs/session-end-stops-node.md) | fixed |
+| [A list of groups was empty after the lister's short eviction](bugs/group-list-empty-after-short-eviction.md) | fixed |
+| [A very large group that is connected directly stalls after a split](bugs/kb20-large-group-stalls.md) | fixed |
 | [Edits behind a malformed one kept their memory, until the node answered nobody](bugs/bad-edit-leaks-memory.md) | fixed |
 | [After the clock was set back, files of expired records weren't deleted](bugs/clock-set-back-keeps-files.md) | fixed |
 | [A malformed DescribeConfigs left its node answering nobody](bugs/bad-describe-configs-wedges-node.md) | fixed |
 | [A malformed OffsetDelete blocked its token's requests about groups](bugs/bad-offset-delete-blocks-groups.md) | fixed |
 | [Through a gateway, quiet partitions had no end while another was busy](bugs/gateway-hides-the-end.md) | fixed |
 | [A failover or a topic's deletion stopped librdkafka's idempotent producer for good](bugs/kb22-rdkafka-unknown-producer.md) | fixed |
-| [A record that is too large can make librdkafka's idempotent producer store other records twice](bugs/large-record-duplicates-rdkafka.md) | settled |
 | [A very long name with many partitions stalled shared threads](bugs/long-illegal-name-stalls-threads.md) | fixed |
 | [Idle fetch sessions had their node evicted](bugs/idle-sessions-evict-node.md) | fixed |
 | [Producers that hung up together stalled a gateway's appends](bugs/hang-ups-stall-gateway.md) | fixed |
 | [DescribeLogDirs requests of closed connections piled up](bugs/abandoned-log-dirs-pile-up.md) | fixed |
-| [A stored record with millions of headers exhausts a Java reader's heap](bugs/many-headers-exhaust-readers.md) | settled |
 | [Asking for `__consumer_offsets` made an empty topic of that name](bugs/offsets-topic-is-a-decoy.md) | fixed |
-| [librdkafka's repeat of an older commit undid a confirmed one](bugs/rdkafka-repeats-older-commit.md) | settled |
-| [librdkafka's idempotent producer stores records twice once any of its records has timed out](bugs/rdkafka-timeout-stores-twice.md) | settled |
 | [Strangers with wrong tokens locked tenants out of a secure gateway](bugs/wrong-tokens-lock-gateway.md) | fixed |
 | [A stranger's TLS hellos at the peer port had a healthy node evicted](bugs/tls-hellos-evict-nodes.md) | fixed |
 | [The news of huge commits filled the heap, and had nodes evicted](bugs/commit-news-outlives-request.md) | fixed |
@@ -84,14 +98,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A new epoch took its retention from whichever node answered first, and deleted records](bugs/fork-forgets-retention.md) | fixed |
 | [A fork took the original's store while that was barred](bugs/fork-takes-barred-store.md) | fixed |
 | [A late change acted once its partition had come back to the node](bugs/late-change-meets-returning-partition.md) | fixed |
-| [A stock client's late change can act if nothing shows that it was given up](bugs/late-request-without-a-trace.md) | settled |
-| [A restore gives up a moved ledger whose holders aren't running](bugs/moved-ledger-of-absent-node.md) | a limit of the fault model |
-| [While one topic has no owner, a Java producer with its own client id may not get at its healthy topics](bugs/named-producer-held-up.md) | partly fixed |
-| [An older store is believed while all who know better are away](bugs/older-store-unnoticed.md) | a limit of the fault model |
-| [An overwrite of the file being written is missed if it falls within one of the node's own writes](bugs/overwrite-within-a-write.md) | a limit of the fault model |
 | [A gateway that had just woken dated a repeat back, so the first attempt undid a commit and hid records](bugs/paused-gateway-backdates-repeat.md) | fixed |
-| [librdkafka's deletion of a topic got NOT_CONTROLLER on a cluster without faults](bugs/rdkafka-not-controller.md) | partly fixed |
-| [A move of the controller shows to librdkafka's admin clients that never delete](bugs/gateway-closes-admins-that-never-delete.md) | open |
 | [One token's flood of stamps could have other tenants' deletions refused](bugs/stamp-flood-refuses-others.md) | fixed |
 | [A held edit acted although its client had repeated it over an older connection to a gateway](bugs/repeat-over-older-connection.md) | fixed |
 | [A Java consumer's held heartbeats vouched for its late commit](bugs/held-heartbeats-vouch-for-commit.md) | fixed |
@@ -99,17 +106,11 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A reader couldn't tell that its topic had been deleted and had grown past its offset](bugs/reader-misses-new-topic.md) | fixed |
 | [A gateway repeats a request that no node can answer for 20 s](bugs/gateway-repeats-unanswerable.md) | fixed |
 | [A request behind a slow join can cost the connection](bugs/request-behind-join-closes.md) | fixed |
-| [A rebuilt disk can hold twice the size limit](bugs/rebuilt-disk-exceeds-limit.md) | open |
 | [An edit that was said to have changed nothing took effect](bugs/refused-edit-takes-effect.md) | fixed |
-| [Splits and failovers wait for half of the nodes after the store restarts or elects](bugs/restarted-store-waits-for-nodes.md) | a limit of the fault model |
 | [After a new epoch, every move refused a healthy kafkajs consumer's join](bugs/restored-cluster-refuses-kafkajs-joins.md) | fixed |
-| [An admin client failed after another one with the same id had touched the topic](bugs/same-id-admin-refused.md) | partly fixed |
-| [A wiped store is seeded again if every process that is asked is empty too](bugs/second-ring-beside-unlisted-nodes.md) | a limit of the fault model |
 | [A slow failover made librdkafka's group rebalance and skip records](bugs/slow-failover-skips-rdkafka.md) | fixed |
 | [On links of 50 Mbit/s or less, heirs are evicted as they take over](bugs/slow-link-evicts-heirs.md) | fixed |
-| [Two store members that are rolled back together can outvote the one that is right](bugs/two-members-rolled-back.md) | a limit of the fault model |
 | [A store member kept a write that was never committed, and acknowledged records were lost](bugs/uncommitted-write-returns.md) | fixed |
-| [Groups that commit faster than the write rate lose their members](bugs/write-rate-expels-members.md) | open |
 | [A commit that waited for its topic's owner landed after the next one](bugs/abandoned-commit-lands-late.md) | fixed |
 | [Abandoned joins stopped a node from reading any request](bugs/abandoned-joins-wedge-node.md) | fixed |
 | [`cleave keys add-token` overwrote the only copy of another token's secret](bugs/add-token-overwrites-secret.md) | fixed |
@@ -286,7 +287,6 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A producer's backlog made its token's groups lose their members](bugs/appends-expel-members.md) | fixed |
 | [An abort overtook its addition, and stopped librdkafka](bugs/abort-overtakes-addition.md) | fixed |
 | [librdkafka was told that a committed transaction was aborted](bugs/abort-confirmed-after-commit.md) | fixed |
-| [librdkafka's transactions can fail although they have time left](bugs/rdkafka-transactions-fail-under-faults.md) | open |
 | [Many idle groups stalled their node, and had it evicted](bugs/idle-groups-stall-node.md) | fixed |
 | [A tenant's groups could write a hundred times its write rate](bugs/groups-escape-write-rate.md) | fixed |
 | [The release archive grew past its limit](bugs/release-archive-too-large.md) | fixed |
@@ -383,3 +383,4 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A bookie that was behind its writer fell further behind](bugs/lagging-bookie-keeps-stored-bytes.md) | fixed |
 | [A node with another BookKeeper's URI acknowledged records that nobody could read](bugs/wrong-bookkeeper.md) | fixed |
 | [A tenant's tiny zstd batches stalled another tenant's compressed appends for 10 s](bugs/zstd-windows-stall-appends.md) | fixed |
+| [The upgrade from 5ad369d emptied every topic that had `retention.bytes=-1`](bugs/upgrade-empties-topics.md) | fixed |

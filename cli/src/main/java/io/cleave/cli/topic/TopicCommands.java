@@ -169,6 +169,19 @@ public final class TopicCommands {
     }
 
     @Command(
+            name = "undelete",
+            description =
+                    "Gives a topic back the records that commit 3aceeb6 hid after an upgrade, as far as the cluster's"
+                            + " retention has kept them. Records of that topic that were deleted on purpose come back too.",
+            footer = "%nExample:%n  cleave topic undelete orders/eu")
+    void undelete(@Parameters(paramLabel = "NAME") String name, @Mixin KafkaAccess kafka) {
+        try (Admin admin = kafka.admin()) {
+            Undeletion.perform(name, admin);
+            kafka.terminal().show(TopicReport.of(name, admin), TopicReport::forPeople);
+        }
+    }
+
+    @Command(
             name = "locate",
             description =
                     "Says which routing partition and node one of a topic's partitions falls to, whether or not it exists.",

@@ -358,6 +358,18 @@ public final class Topic implements RingItem {
         return true;
     }
 
+    /**
+     * Moves the start back to the oldest record that the logs still have, if a misread size limit may have moved it. Nothing
+     * holds a kept topic's deleted records. Says whether the start has moved. The topic must then be written whole.
+     */
+    public boolean undelete() {
+        if (deletedBefore == 0 || archive != null || !settings.hasAmbiguousSizeLimit()) {
+            return false;
+        }
+        deletedBefore = 0;
+        return true;
+    }
+
     /** Says whether anything has changed. It must then be written whole. */
     public boolean applyRetention(long defaultMs, long nowNanos, long wallMillis) {
         long retentionMs = retentionMs(defaultMs);

@@ -3,17 +3,23 @@ package io.cleave.lab.upgrade;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.cleave.client.CleaveClient;
 import io.cleave.core.Examples;
 import io.cleave.core.table.FormatLevel;
+import io.cleave.lab.command.Invocation;
 import java.io.IOException;
-import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -29,6 +35,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Timeout(value = 5, unit = TimeUnit.MINUTES)
 class DataFolderIT {
     private static final Path OLDEST = Path.of("../formats/b92b4c0/data-folder.zip");
+    private static final Path EMPTIED = Path.of("../formats/3aceeb6", RecordedSettings.ARCHIVE);
     private static final List<String> OLDEST_TOPICS = List.of("orders", "payments", "tenant-17/events.v2");
     private static final int OLDEST_RECORDS = 20;
 
@@ -44,10 +51,7 @@ class DataFolderIT {
     void aRecordedClusterKeepsEverything(Path archive) throws Exception {
         Path unpacked = Zips.unpack(archive, folder.resolve("unpacked"));
         List<Path> data = RecordedCluster.dataIn(unpacked);
-        Properties facts = new Properties();
-        try (Reader in = Files.newBufferedReader(unpacked.resolve(RecordedCluster.FACTS))) {
-            facts.load(in);
-        }
+        Properties facts = RecordedCluster.factsIn(unpacked);
         try (FolderCluster cluster = new FolderCluster(folder, Build.THIS, data)) {
             cluster.open();
             try (RecordedContents contents = new RecordedContents(cluster, facts)) {
@@ -62,6 +66,62 @@ class DataFolderIT {
                 contents.check(RecordedCluster.ROUNDS + 1);
             }
         }
+    }
+
+    static List<Path> recordedSettings() throws IOException {
+        return Examples.everyVersionOf(RecordedSettings.ARCHIVE);
+    }
+
+    @ParameterizedTest
+    @MethodSource("recordedSettings")
+    void everySettingKeepsItsMeaning(Path archive) throws Exception {
+        Path unpacked = Zips.unpack(archive, folder.resolve("unpacked"));
+        List<Path> data = RecordedCluster.dataIn(unpacked);
+        Map<String, String> expected = new TreeMap<>(Maps.fromProperties(RecordedCluster.factsIn(unpacked)));
+        // Commit 3aceeb6 stored this limit as 5ad369d stored none, so it is read in the way that keeps records.
+        String ambiguous = RecordedSettings.nameOf("retention.bytes", "0");
+        expected.replace(ambiguous, "-1 []");
+        try (FolderCluster cluster = new FolderCluster(folder, Build.THIS, data)) {
+            cluster.open();
+            try (RecordedSettings settings = new RecordedSettings(cluster)) {
+                assertThat(settings.shown()).containsExactlyEntriesOf(expected);
+                raiseTheLevel(cluster, data);
+                settings.append("second");
+                expected.replaceAll((topic, shown) -> shown.replace("[first]", "[first, second]"));
+                expected.replace(ambiguous, "-1 [second]");
+                assertThat(settings.shown()).containsExactlyEntriesOf(expected);
+            }
+        }
+    }
+
+    @Test
+    void recordsThatAMisreadLimitHidComeBack() throws Exception {
+        Path unpacked = Zips.unpack(EMPTIED, folder.resolve("unpacked"));
+        String emptied = RecordedSettings.nameOf("retention.bytes", "0");
+        String unharmed = RecordedSettings.nameOf("retention.bytes", "-1");
+        List<String> both = List.of(emptied, unharmed);
+        try (FolderCluster cluster = new FolderCluster(folder, Build.THIS, RecordedCluster.dataIn(unpacked))) {
+            cluster.open();
+            undelete(cluster, emptied).succeeded();
+            cluster.killAll();
+            cluster.open();
+            try (CleaveClient client = CleaveClient.connect(cluster.bootstrapServers());
+                    Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.bootstrapServers()))) {
+                assertThat(RecordedContents.valuesOf(client, both))
+                        .isEqualTo(Map.of(emptied, List.of("first"), unharmed, List.of("first")));
+                for (String topic : both) {
+                    admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(1)))
+                            .all()
+                            .get();
+                    assertThat(undelete(cluster, topic).output()).contains("can't be given back");
+                }
+                assertThat(RecordedContents.valuesOf(client, both)).isEmpty();
+            }
+        }
+    }
+
+    private static Invocation undelete(FolderCluster cluster, String topic) throws Exception {
+        return Invocation.of("topic", "undelete", topic, "--bootstrap", cluster.bootstrapServers());
     }
 
     /** It is one process with all three roles, and has a closed log, an open one and a deleted topic. */

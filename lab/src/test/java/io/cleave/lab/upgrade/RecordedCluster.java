@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cleave.core.table.Phase;
 import io.cleave.server.admin.api.AdminClient;
 import io.cleave.server.admin.api.SplitOrder;
+import java.io.IOException;
+import java.io.Reader;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +20,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Records three nodes of another build into an archive, for {@code formats/record}. They get the {@link RecordedContents}
- * in rounds, between which come a split, a failover and an orderly restart. Then all are killed.
+ * in rounds, between which come a split, a failover and an orderly restart. Then all are killed. A second archive has the
+ * {@link RecordedSettings}.
  *
  * <p>The build doesn't run it, since its name is no test's. It takes two system properties: {@code record.checkout}, which is
  * built, and {@code record.archive}, which must not exist.
@@ -32,19 +35,43 @@ final class RecordedCluster {
 
     private static final int NODES = 3;
 
+    /** Fills a cluster, and returns the facts. */
+    @FunctionalInterface
+    private interface Play {
+        Properties on(FolderCluster cluster) throws Exception;
+    }
+
     @Test
-    void record(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
+    void cluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
+        record(folder, RecordedCluster::play);
+    }
+
+    @Test
+    void settings(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
+        record(folder, cluster -> {
+            try (RecordedSettings settings = new RecordedSettings(cluster)) {
+                return settings.create();
+            }
+        });
+    }
+
+    private static void record(Path folder, Play play) throws Exception {
         Path kept = Files.createDirectories(folder.resolve("kept"));
         Build build = Build.in(Path.of(System.getProperty("record.checkout")));
-        Properties facts = new Properties();
-        try (FolderCluster cluster = new FolderCluster(folder, build, dataIn(kept))) {
+        try (FolderCluster cluster = new FolderCluster(folder, build, dataIn(kept));
+                Writer out = Files.newBufferedWriter(kept.resolve(FACTS))) {
             cluster.found();
-            play(cluster, facts);
-        }
-        try (Writer out = Files.newBufferedWriter(kept.resolve(FACTS))) {
-            facts.store(out, null);
+            play.on(cluster).store(out, null);
         }
         Zips.pack(kept, Path.of(System.getProperty("record.archive")));
+    }
+
+    static Properties factsIn(Path folder) throws IOException {
+        Properties facts = new Properties();
+        try (Reader in = Files.newBufferedReader(folder.resolve(FACTS))) {
+            facts.load(in);
+        }
+        return facts;
     }
 
     static List<Path> dataIn(Path folder) {
@@ -53,7 +80,8 @@ final class RecordedCluster {
                 .toList();
     }
 
-    private static void play(FolderCluster cluster, Properties facts) throws Exception {
+    private static Properties play(FolderCluster cluster) throws Exception {
+        Properties facts = new Properties();
         try (RecordedContents contents = new RecordedContents(cluster, facts)) {
             contents.create();
             contents.writeRound(0);
@@ -80,6 +108,7 @@ final class RecordedCluster {
             contents.writeRound(3);
             contents.check(ROUNDS);
         }
+        return facts;
     }
 
     static void split(AdminClient admin, String topic) {

@@ -97,7 +97,8 @@ public final class TopicTrimmer {
         if (!mayTrim(topic)) {
             return new TopicStateResult(Outcome.DISK_FULL, null);
         }
-        if (topic.deleteBefore(deletion.beforeOffset())) {
+        long offset = deletion.beforeOffset();
+        if (offset == RecordDeletion.UNDO ? topic.undelete() : topic.deleteBefore(offset)) {
             store.replaceWith(topic);
         }
         return new TopicStateResult(Outcome.OK, topic.view());

@@ -41,7 +41,8 @@ public record SettingRules(Retention retention, int formatLevel) {
     /** The value as {@link TopicSettings} holds it. */
     public long parse(TopicSetting setting, @Nullable String given) throws InvalidSettingException {
         String text = String.valueOf(given).strip();
-        return allowed(setting, text, valueIn(setting, text));
+        long value = valueIn(setting, text);
+        return allowed(setting, text, setting == TopicSetting.RETENTION_BYTES ? SizeLimit.storedFor(value) : value);
     }
 
     /** For a {@link SettingsEdit} that adds words to {@code cleanup.policy}, or takes them from it. */
@@ -75,6 +76,9 @@ public record SettingRules(Retention retention, int formatLevel) {
     }
 
     private long allowed(TopicSetting setting, String text, long value) throws InvalidSettingException {
+        if (setting == TopicSetting.RETENTION_BYTES && value == SizeLimit.ZERO && formatLevel < FormatLevel.FIFTH) {
+            throw needsLevel(setting.key() + "=0", FormatLevel.FIFTH);
+        }
         boolean isOfFirstLevel = switch (setting) {
             case RETENTION_MS -> value >= 0 && value <= retention.ageMs();
             case MAX_MESSAGE_BYTES, MIN_INSYNC_REPLICAS -> true;

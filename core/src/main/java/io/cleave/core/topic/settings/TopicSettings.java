@@ -113,6 +113,11 @@ public record TopicSettings(
         return deletionLimit(valueOf(TopicSetting.RETENTION_BYTES));
     }
 
+    /** Whether commit 3aceeb6 would take {@code retention.bytes} for 0, and so may have deleted all records. */
+    public boolean hasAmbiguousSizeLimit() {
+        return Long.valueOf(SizeLimit.AMBIGUOUS).equals(values.get(TopicSetting.RETENTION_BYTES));
+    }
+
     public boolean compacts() {
         return CleanupPolicy.compacts(valueOf(TopicSetting.CLEANUP_POLICY));
     }
@@ -141,7 +146,10 @@ public record TopicSettings(
     /** The given one, or else the default. */
     public long valueOf(TopicSetting setting) {
         Long given = version == 0 ? null : values.get(setting);
-        return given == null ? setting.defaultValue : given;
+        if (given == null) {
+            return setting.defaultValue;
+        }
+        return setting == TopicSetting.RETENTION_BYTES ? SizeLimit.bytesIn(given) : given;
     }
 
     private long deletionLimit(long value) {

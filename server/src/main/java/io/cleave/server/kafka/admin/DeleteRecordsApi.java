@@ -91,7 +91,10 @@ record DeleteRecordsApi(Broker broker, LogReader logs) {
         if (refusal != null) {
             return refusal.error();
         }
-        return item.beforeOffset() > Objects.requireNonNull(result.view()).end()
+        TopicView view = Objects.requireNonNull(result.view());
+        return (item.beforeOffset() == RecordDeletion.UNDO
+                        ? view.deletedBefore() > 0
+                        : item.beforeOffset() > view.end())
                 ? Errors.OFFSET_OUT_OF_RANGE
                 : Errors.NONE;
     }
