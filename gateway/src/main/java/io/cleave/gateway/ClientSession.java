@@ -22,6 +22,7 @@ import io.cleave.gateway.group.TransactionRouter;
 import io.cleave.gateway.produce.AppendRouter;
 import io.cleave.gateway.produce.ImpatientProducers;
 import io.cleave.gateway.produce.PendingProduce;
+import io.cleave.gateway.produce.PlainOrder;
 import io.cleave.server.kafka.admin.AdminApis;
 import io.cleave.server.kafka.admin.RecordDeletions;
 import io.cleave.server.kafka.api.CoordinatorApis;
@@ -98,6 +99,7 @@ final class ClientSession implements InnerGateway.Session {
     private final Sender sender;
     private final TopicTurns turns = new TopicTurns();
     private final ImpatientProducers impatient = new ImpatientProducers();
+    private final PlainOrder plainOrder = new PlainOrder();
     private boolean hasAppended;
     private boolean justFetched;
 
@@ -285,6 +287,7 @@ final class ClientSession implements InnerGateway.Session {
     private void produce(Upstream upstream, KafkaRequest request) {
         hasAppended = true;
         PendingProduce production = PendingProduce.of(this, request, pauses.earliestArrival(request.arrivedAtNanos()));
+        plainOrder.note(request, production);
         AppendRouter router = production.isTransactional() ? upstream.transactionalAppends : upstream.appends;
         impatient.inTurn(
                 request, production, () -> submit(upstream.appendEngine, request, () -> router.add(production)));

@@ -66,6 +66,33 @@ class GroupCoordinatorTest {
     }
 
     @Test
+    void aStartingPointIsShownAsAnOffsetAndReplacesNone() {
+        Sender member = joinAlone("");
+        commit(member, READ, 5);
+        beginAt(member, READ, 9);
+        beginAt(member, UNREAD, 7);
+        move();
+        beginAt(member, UNREAD, 8);
+        ask(new GroupRequest.Leave(ID, List.of(member)));
+
+        assertThat(offsets())
+                .isEqualTo(Map.of(READ, new CommittedOffset(5, -1, ""), UNREAD, new CommittedOffset(7, -1, "")));
+    }
+
+    @Test
+    void aGroupThatNeverCommitsKeepsItsStartingPointsOnlyWhileAMemberMayComeBack() {
+        beginAt(joinAlone(""), READ, 7);
+        pass(SESSION.multipliedBy(2));
+        assertThat(offsets()).containsOnlyKeys(READ);
+        ask(new GroupRequest.Leave(ID, List.of(joinAlone(""))));
+        assertThat(offsets()).isEmpty();
+
+        beginAt(joinAlone(""), READ, 9);
+        age(Offsets.AGE_STEP.multipliedBy(4), () -> {});
+        assertThat(offsets()).isEmpty();
+    }
+
+    @Test
     void aNewCoordinatorGivesEveryMemberItsFullTimeout() {
         Sender member = joinAlone("");
         pass(SESSION.minusSeconds(1));
@@ -355,6 +382,12 @@ class GroupCoordinatorTest {
 
     private GroupError commit(Sender sender, OffsetKey key, long offset) {
         return ask(new GroupRequest.CommitOffsets(ID, sender, Map.of(key, new CommittedOffset(offset, -1, ""))));
+    }
+
+    private void beginAt(Sender member, OffsetKey key, long offset) {
+        var point = new CommittedOffset(offset, -1, CommittedOffset.STARTING_POINT);
+        assertThat(ask(new GroupRequest.CommitOffsets(ID, member, Map.of(key, point))))
+                .isEqualTo(NONE);
     }
 
     private Map<OffsetKey, CommittedOffset> offsets() {

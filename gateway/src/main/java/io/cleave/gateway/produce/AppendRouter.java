@@ -222,6 +222,12 @@ public final class AppendRouter implements Activity {
     }
 
     private void advance(PartitionQueue queue) {
+        if (queue.attempt == null
+                && !queue.isQueued
+                && !queue.batches.isEmpty()
+                && queue.batches.get(0).production.isStopped.getAsBoolean()) {
+            queue.giveUp();
+        }
         if (queue.batches.isEmpty()) {
             queues.remove(queue.key, queue);
         } else if (!queue.isQueued && queue.canSend()) {

@@ -67,6 +67,9 @@ final class Batch {
     }
 
     void giveUp() {
+        if (inDoubt && !Batches.isIdempotent(records)) {
+            production.stopConnection.run();
+        }
         if (inDoubt) {
             finish(Errors.REQUEST_TIMED_OUT, "the topic's owner didn't confirm; it may or may not be stored", -1);
         } else {

@@ -19,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -52,6 +53,10 @@ public final class PendingProduce {
     final @Nullable ProducerTransaction transaction;
 
     ProducerKind kind = ProducerKind.OTHER;
+
+    // See PlainOrder.
+    BooleanSupplier isStopped = () -> false;
+    Runnable stopConnection = () -> {};
 
     private final ProduceResponseData response;
     private final Consumer<ProduceResponseData> answer;

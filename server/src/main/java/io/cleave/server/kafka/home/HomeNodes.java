@@ -88,10 +88,7 @@ public final class HomeNodes implements AutoCloseable {
         }
         long client = clientOf(request);
         long place = Hashing.murmur3_128()
-                .newHasher()
-                .putLong(client)
-                .putUnencodedChars(request.clientHost())
-                .hash()
+                .hashUnencodedChars(client + request.clientHost())
                 .asLong();
         return firstToAgree(candidates(tables.get(), place).iterator(), client)
                 .thenAccept(home -> home.ifPresent(request::setHome));

@@ -38,6 +38,13 @@ class LibrdkafkaProducerTest {
         assertThat(send(4)).doesNotContain(Errors.NONE, Errors.DUPLICATE_SEQUENCE_NUMBER);
     }
 
+    @Test
+    void soDoesOneUnderABindingsName() {
+        calls.call(new ApiVersionsRequestData().setClientSoftwareName("karafka").setClientSoftwareVersion("2"), 3);
+
+        aProducerOfAnEarlierTopicNumbersOnOnceItHasShownThatNoEarlierBatchIsLeft();
+    }
+
     /** A topic of several partitions refuses appends while they are being deleted. That refusal isn't one of the two. */
     @Test
     void soDoesOneWhoseBatchWasSentBackDuringItsTopicsDeletion() {
