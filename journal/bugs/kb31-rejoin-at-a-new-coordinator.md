@@ -1,6 +1,6 @@
 # kafkajs and Sarama rebalance, and read records again, when their group changes its node
 
-Status: settled.
+Status: settled. [Home nodes and starting points](../home-nodes.md) have since ended the rejoins in moves and the skipped records. What follows is the earlier state.
 
 **Found by** the tests with other people's clients.
 

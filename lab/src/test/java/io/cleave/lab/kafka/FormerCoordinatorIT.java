@@ -77,7 +77,7 @@ class FormerCoordinatorIT {
                 var answer = await().atMost(Stock.TIMEOUT)
                         .ignoreExceptions()
                         .until(
-                                () -> offsets(former, LIBRDKAFKA, question),
+                                () -> offsets(former, question.equals(named) ? "ClickHouse" : LIBRDKAFKA, question),
                                 each -> each.errorCode() != Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
                 assertThat(answer.errorCode()).isZero();
                 assertThat(answer.topics().get(0).partitions().get(0).committedOffset())
