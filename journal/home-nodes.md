@@ -22,6 +22,8 @@ So a wrong guess costs a hop and never a hang. Only owners store appends, and th
 **What needed care.** The inner gateway has budgets of its own, since a request that held the node's memory or turn could wait for its own copy to be admitted. The token's quota is charged only by the owners.
 A connection changes over only when nothing earlier is open on it. The gateway's module lies above the server's, so the node finds it as a service.
 
+At first the inner gateway also failed the appends for a slow owner when its memory was crowded, as a gateway does. Six kafkajs producers with sends of 5 MB then stored 227 of 20,500 records twice, with no fault. So its clients wait instead.
+
 **Starting points.** A home can fail too, and then these clients rejoin. [An earlier attempt](bugs/kb31-rejoin-at-a-new-coordinator.md) held that no server can know where a member wanted to begin. That was wrong once one process sees the member's
 sync, its question for the end and its first fetch. Two simpler rules were rejected. Storing the end when it is asked for would make a Sarama that begins at the oldest record skip everything, since it asks for both ends.
 Answering a later question for the end with the earlier end would be a stale answer.

@@ -32,7 +32,9 @@ public final class Gateway implements Monitored, AutoCloseable {
 
     public Gateway(GatewayOptions options) {
         this.options = options;
-        sessions = new Sessions(options, PauseDetector.startedOn(pauseThread));
+        // Half of what requests that arrive whole may take, so that those are still admitted.
+        long crowdedBytes = options.limits().requestBytes() / 4;
+        sessions = new Sessions(options, PauseDetector.startedOn(pauseThread), crowdedBytes);
         upstreams = sessions.upstreams;
         cluster = new ClusterProbe(sessions.queryThread, options.bootstrap());
         port = new KafkaPort(

@@ -13,6 +13,8 @@ import java.util.Optional;
 public final class InnerGatewayProvider implements InnerGatewayFactory {
     @Override
     public InnerGateway create(Address node, Optional<Keys> keys, Limits limits, PauseDetector pauses) {
-        return new Sessions(new GatewayOptions(List.of(node), node, node, keys, limits), pauses);
+        // Its clients wait for memory, as the node's own do. Giving up on a slow owner would make them store records
+        // twice.
+        return new Sessions(new GatewayOptions(List.of(node), node, node, keys, limits), pauses, Long.MAX_VALUE);
     }
 }

@@ -31,7 +31,8 @@ final class Sessions implements InnerGateway {
     private final SingleBroker broker;
     final Upstreams upstreams;
 
-    Sessions(GatewayOptions options, PauseDetector pauses) {
+    /** @param crowdedBytes when unanswered appends take more, those for a stalled owner fail at once */
+    Sessions(GatewayOptions options, PauseDetector pauses, long crowdedBytes) {
         this.pauses = pauses;
         budgets = MemoryPools.of(options.limits());
         broker = new SingleBroker(options.advertised());
@@ -42,6 +43,7 @@ final class Sessions implements InnerGateway {
                 listThread,
                 budgets,
                 new AtomicLong(),
+                crowdedBytes,
                 new MemoryPool(Runtime.getRuntime().maxMemory() / 8),
                 new FetchMemory(options.limits()),
                 broker));

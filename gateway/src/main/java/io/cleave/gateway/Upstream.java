@@ -78,6 +78,7 @@ final class Upstream implements ClientListener {
             Executor listThread,
             MemoryPools budgets,
             AtomicLong heldAppendBytes,
+            long crowdedBytes,
             MemoryPool waitingGroupBytes,
             FetchMemory fetchMemory,
             SingleBroker broker) {}
@@ -105,10 +106,9 @@ final class Upstream implements ClientListener {
         if (token != null) {
             queryEngine.takeTurns(TURN);
         }
-        // Half of what requests that arrive whole may take, so that those are still admitted.
-        long crowdedBytes = options.limits().requestBytes() / 4;
-        Function<Transport, AppendRouter> router =
-                transport -> new AppendRouter(transport, SystemClock.INSTANCE, shared.heldAppendBytes(), crowdedBytes);
+
+        Function<Transport, AppendRouter> router = transport ->
+                new AppendRouter(transport, SystemClock.INSTANCE, shared.heldAppendBytes(), shared.crowdedBytes());
         appends = appendEngine.start(router);
         transactionalAppends = appendEngine.start(router);
         deletions = queryEngine.start(transport -> new Deletions(queryEngine, SystemClock.INSTANCE));

@@ -42,6 +42,7 @@ class UpstreamsTest {
                 Runnable::run,
                 MemoryPools.of(Limits.SMALL),
                 new AtomicLong(),
+                Long.MAX_VALUE,
                 new MemoryPool(1),
                 new FetchMemory(Limits.SMALL),
                 new SingleBroker(FIRST)));
