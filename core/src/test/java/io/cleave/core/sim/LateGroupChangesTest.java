@@ -21,6 +21,7 @@ import io.cleave.core.group.GroupResponse;
 import io.cleave.core.group.OffsetKey;
 import io.cleave.core.group.Subscriptions;
 import io.cleave.core.knownbugs.KnownBug;
+import io.cleave.core.ordering.ChangeRecord;
 import io.cleave.core.sim.StockConnection.Answer;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.TopicAction;
@@ -91,6 +92,21 @@ class LateGroupChangesTest {
 
             assertThat(s.commit(held, 100)).isEqualTo(REFUSED);
             assertThat(s.commit(s.node(standIn, ONE), 100)).isEqualTo(SERVED);
+        });
+    }
+
+    @Test
+    void anOvertakenCommitRaisesNoOffsetOnceTheRecordIsFull() {
+        play(s -> {
+            StockConnection held = s.gateway(1, ONE);
+            s.commit(s.gateway(1, ONE), 50);
+            for (int i = 0; i < ChangeRecord.USUAL_ENTRIES; i++) {
+                assertThat(s.commit(s.gateway(1, OTHER + i), 50)).isEqualTo(SERVED);
+            }
+            Answer answer = s.commit(held, 100);
+
+            KnownBug.stillShows(
+                    "full-record-lets-commit-raise", () -> assertThat(answer).isEqualTo(REFUSED));
         });
     }
 

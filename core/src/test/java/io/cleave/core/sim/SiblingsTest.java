@@ -4,6 +4,7 @@ import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.lifecycle.Siblings;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.TopicOrder;
@@ -15,7 +16,10 @@ import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.TopicInfo;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What can be learnt of a topic without asking the owner of its partition 0. */
 class SiblingsTest {
@@ -62,15 +66,39 @@ class SiblingsTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 4})
+    void aLargerCountIsConcludedOnlyOnceEveryPartitionExists(int before) {
+        Scenario.idle(s -> {
+            long life = create(s, before);
+            keepSomePartitionFromBeingCreated(s);
+            change(s, TopicOrder.of(TopicAction.GROW, FIRST.inLife(life), 40));
+
+            assertThat(learn(s, true).map(TopicInfo::partitions).orElse(before)).isEqualTo(before);
+            assertThat(learnWithoutPartitionOne(s)).isEmpty();
+            s.loseNothing();
+        });
+    }
+
+    @Test
+    void aTopicWhoseCreationHasJustBegunIsNotShownWithOnePartition() {
+        Scenario.idle(s -> {
+            s.wire.drop(packet -> packet.message() instanceof Directory.Manage);
+            change(s, TopicOrder.of(TopicAction.CREATE, FIRST, 8));
+            Optional<TopicInfo> shown = learn(s, true);
+            s.loseNothing();
+
+            KnownBug.stillShows(
+                    "half-created-topic-has-one-partition",
+                    () -> assertThat(shown).isNotEqualTo(Optional.of(ONE_OR_NONE)));
+        });
+    }
+
     @Test
     void nothingIsConcludedWhilePartitionOneIsAwayToo() {
         Scenario.idle(s -> {
             create(s, 2);
-            List<TopicResult> answers = Siblings.questionsAbout(FIRST, s.table()).stream()
-                    .map(question -> question.partition().index() == 1 ? TopicResult.UNKNOWN : order(s, question))
-                    .toList();
-
-            assertThat(Siblings.conclude(FIRST, true, answers, s.table())).isEmpty();
+            assertThat(learnWithoutPartitionOne(s)).isEmpty();
         });
     }
 
@@ -85,6 +113,23 @@ class SiblingsTest {
 
             assertThat(learn(s, false)).contains(new TopicInfo("wide", life, 6));
         });
+    }
+
+    private static void keepSomePartitionFromBeingCreated(Scenario s) {
+        NodeHost deaf = IntStream.range(4, 40)
+                .mapToObj(index -> ownerOf(s, FIRST.sibling(index)))
+                .filter(node -> !node.equals(ownerOf(s, FIRST)) && !node.equals(ownerOf(s, FIRST.sibling(1))))
+                .findFirst()
+                .orElseThrow();
+        s.wire.drop(packet -> packet.message() instanceof Directory.Manage manage
+                && ownerOf(s, manage.orders().get(0).partition()).equals(deaf));
+    }
+
+    private static Optional<TopicInfo> learnWithoutPartitionOne(Scenario s) {
+        List<TopicResult> answers = Siblings.questionsAbout(FIRST, s.table()).stream()
+                .map(question -> question.partition().index() == 1 ? TopicResult.UNKNOWN : order(s, question))
+                .toList();
+        return Siblings.conclude(FIRST, true, answers, s.table());
     }
 
     private static long create(Scenario s, int count) {
