@@ -35,12 +35,17 @@ public final class ModelTopic {
     private final long life = LIVES.incrementAndGet();
     private final List<String> values = new ArrayList<>();
     private final Map<Long, Producer> producers = new HashMap<>();
+    private long start;
     private boolean hasForgotten;
     private boolean crowded;
     private int maxBatchBytes = Integer.MAX_VALUE;
 
     public List<String> values() {
         return values;
+    }
+
+    public void deleteBefore(long offset) {
+        start = offset;
     }
 
     /** As early as a node may. */
@@ -118,6 +123,9 @@ public final class ModelTopic {
     FetchResponseData.PartitionData read(long offset) {
         var answer = new FetchResponseData.PartitionData().setHighWatermark(values.size());
         answer.unknownTaggedFields().add(CheckTags.ofLife(life));
+        if (offset < start) {
+            return answer.setLogStartOffset(start).setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
+        }
         if (offset >= values.size()) {
             return offset == values.size() ? answer : answer.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
         }

@@ -20,7 +20,7 @@ final class Failures {
     static void report(RecordHandler handler, PartitionRef partition, CleaveException failure) {
         try {
             handler.onFailure(new TopicPartition(partition.topic(), partition.index()), failure);
-        } catch (RuntimeException e) {
+        } catch (Throwable e) {
             LoggerFactory.getLogger(Failures.class).warn("A record handler threw", e);
         }
     }

@@ -67,6 +67,9 @@ public abstract class ReadCursor extends TopicRequest {
     }
 
     Next take(FetchResponseData.PartitionData answer, ClientListener listener, int node, long askedAtNanos) {
+        if (isAnotherTopic(CheckTags.lifeIn(answer.unknownTaggedFields()))) {
+            return stale(" has been deleted and created again, and offset " + offset + " is the old one's");
+        }
         Errors error = Errors.forCode(answer.errorCode());
         if (error == Errors.OFFSET_OUT_OF_RANGE && answer.logStartOffset() > offset) {
             return behind(answer.logStartOffset());
@@ -77,11 +80,6 @@ public abstract class ReadCursor extends TopicRequest {
         boolean missing = error == Errors.UNKNOWN_TOPIC_OR_PARTITION;
         if (error != Errors.NONE && !missing) {
             return retryOrFail(error);
-        }
-        if (isAnotherTopic(CheckTags.lifeIn(answer.unknownTaggedFields()))) {
-            fail(new StalePositionException(
-                    subject() + " has been deleted and created again, and offset " + offset + " is the old one's"));
-            return Next.DONE;
         }
         long end = missing ? 0 : answer.highWatermark();
         if (end != UNTOLD) {
@@ -101,7 +99,8 @@ public abstract class ReadCursor extends TopicRequest {
                     offset = Math.max(offset, batch.nextOffset());
                 }
             }
-        } catch (RuntimeException e) {
+        } catch (Throwable e) {
+            // Whatever a handler throws, this reader and the others of its request must get their answers.
             CleaveException failure = new CleaveException(subject() + ", offset " + offset + ": " + e);
             failure.initCause(e);
             fail(failure);
@@ -119,8 +118,18 @@ public abstract class ReadCursor extends TopicRequest {
     }
 
     private Next beyondTheEnd() {
-        fail(new StalePositionException(subject() + " ends before offset " + offset + ", so it may have been deleted"));
-        return Next.DONE;
+        return stale(" ends before offset " + offset + ", so it may have been deleted");
+    }
+
+    /** A reader that has only skipped to an earlier topic's start begins again. */
+    private Next stale(String why) {
+        if (!maySkip || offset == 0) {
+            fail(new StalePositionException(subject() + why));
+            return Next.DONE;
+        }
+        offset = 0;
+        life = TopicId.ANY_LIFE;
+        return Next.MORE;
     }
 
     private Next behind(long start) {

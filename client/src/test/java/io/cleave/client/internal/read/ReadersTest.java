@@ -28,6 +28,8 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadersTest implements RecordHandler {
     private static final int SEEDS = 100;
@@ -165,6 +167,55 @@ class ReadersTest implements RecordHandler {
 
         assertThat(seen).isEqualTo(Map.of("a", List.of("a0", "a1")));
         assertThat(failed).containsExactly("a");
+    }
+
+    @Test
+    void aPositionFromADeletedTopicIsStaleWhereverTheNewOneStarts() {
+        write("a", 3);
+        Position next = read(PartitionRef.named("a"), 0).join().get(2).next();
+        cluster.delete("a");
+        write("a", 8);
+        cluster.topic("a").deleteBefore(5);
+
+        assertThat(read(PartitionRef.named("a").inLife(next.life()), next.offset()))
+                .failsWithin(Duration.ZERO)
+                .withThrowableThat()
+                .withCauseInstanceOf(StalePositionException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 8})
+    void aReaderThatOnlyLearnedADeletedTopicsStartGetsTheNewOnesFirstRecords(int newRecords) {
+        write("a", 6);
+        cluster.topic("a").deleteBefore(5);
+        ModelNetwork network = bulk();
+        Page page = new Page(PartitionRef.named("a"), ReadCursor.EARLIEST);
+        network.activity(BulkReads.class).add(page);
+        for (int trips = 0; page.offset == 0 && trips < 10; trips++) {
+            network.activity(BulkReads.class).poll();
+            network.roundTrip(0);
+        }
+        assertThat(page.offset).isEqualTo(5);
+
+        cluster.delete("a");
+        write("a", newRecords);
+        network.heal();
+
+        assertThat(page.result().join().get(0).offset()).isZero();
+    }
+
+    @Test
+    void aBulkReadFailsIfItsHandlerThrowsAnError() {
+        write("a", 1);
+        ModelNetwork network = bulk();
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        RecordHandler throwing = record -> {
+            throw new AssertionError("the handler's");
+        };
+        network.activity(BulkReads.class).add(List.of(PartitionRef.named("a")).iterator(), throwing, done);
+        network.heal();
+
+        assertThat(done).isCompletedExceptionally();
     }
 
     @Test

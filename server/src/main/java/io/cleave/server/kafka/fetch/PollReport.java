@@ -82,7 +82,9 @@ record PollReport(
         boolean confirms = finding.hasBacklog()
                 && mode.isForGateway()
                 && (finding.hasRecords() || !finding.isBehindStart(api.lowWatermarks()));
-        if (view != null && (confirms || mode == FetchMode.LIVE)) {
+        // An offset is out of the range of one life of the topic, which need not be the reader's.
+        boolean explains = mode.isForGateway() && finding.error() == Errors.OFFSET_OUT_OF_RANGE;
+        if (view != null && (confirms || explains || mode == FetchMode.LIVE)) {
             data.unknownTaggedFields().add(CheckTags.ofLife(view.life()));
         }
         if (finding.isElsewhere()
