@@ -6,6 +6,7 @@ import io.cleave.server.admin.api.AdminException;
 import io.cleave.server.util.ConfigException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +35,7 @@ import picocli.CommandLine.Parameters;
         })
 final class ConsumeCommand implements Callable<Integer> {
     private static final Duration POLL = Duration.ofMillis(200);
+    private static final String EARLIEST = "earliest";
 
     @Parameters(paramLabel = "NAME")
     private String topic;
@@ -78,8 +80,7 @@ final class ConsumeCommand implements Callable<Integer> {
             throw new ConfigException("--from takes earliest, latest or an offset, not '" + from + "'");
         }
         try (var consumer = kafka.consumer(group)) {
-            consumer.assign(partitions(consumer));
-            seekToStart(consumer);
+            takeOn(partitions(consumer), from, consumer);
             return print(consumer, new RecordPrinter(kafka.terminal(), keySeparator));
         } catch (CommitFailedException e) {
             throw AdminException.invalid("the group '" + group + "' has members, and only they may commit its offsets");
@@ -100,29 +101,44 @@ final class ConsumeCommand implements Callable<Integer> {
                 .toList();
     }
 
-    private void seekToStart(KafkaConsumer<byte[], byte[]> consumer) {
-        Set<TopicPartition> partitions = consumer.assignment();
+    /** Goes on reading those that it has, and starts the others where {@code place} says. */
+    private void takeOn(List<TopicPartition> all, String place, KafkaConsumer<byte[], byte[]> consumer) {
+        Set<TopicPartition> partitions = new HashSet<>(all);
+        partitions.removeAll(consumer.assignment());
+        if (partitions.isEmpty()) {
+            return;
+        }
+        consumer.assign(all);
         Map<TopicPartition, Long> starts = consumer.beginningOffsets(partitions);
         Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
         Map<TopicPartition, OffsetAndMetadata> committed = group == null ? Map.of() : consumer.committed(partitions);
+        Map<TopicPartition, OffsetAndMetadata> first = new HashMap<>();
         starts.forEach((each, start) -> {
             long end = ends.getOrDefault(each, start);
             OffsetAndMetadata resumed = committed.get(each);
-            long wanted = resumed != null ? resumed.offset() : offsetBetween(start, end);
+            long wanted = resumed != null ? resumed.offset() : offsetAt(place, start, end);
             if (wanted < start) {
                 kafka.terminal()
                         .aside("cleave: partition %d has no records before offset %d any more\n"
                                 .formatted(each.partition(), start));
             }
-            consumer.seek(each, Math.max(start, Math.min(wanted, end)));
+            long offset = Math.max(start, Math.min(wanted, end));
+            consumer.seek(each, offset);
+            if (resumed == null) {
+                first.put(each, new OffsetAndMetadata(offset));
+            }
         });
+        // The next run would otherwise skip to a later end in the partitions from which this one prints nothing.
+        if (group != null && !place.equals(EARLIEST) && !first.isEmpty()) {
+            consumer.commitSync(first);
+        }
     }
 
-    private long offsetBetween(long start, long end) {
-        return switch (from) {
-            case "earliest" -> start;
+    private static long offsetAt(String place, long start, long end) {
+        return switch (place) {
+            case EARLIEST -> start;
             case "latest" -> end;
-            default -> Long.parseLong(from);
+            default -> Long.parseLong(place);
         };
     }
 
@@ -130,6 +146,9 @@ final class ConsumeCommand implements Callable<Integer> {
         Map<TopicPartition, Long> ends = follow ? Map.of() : consumer.endOffsets(consumer.assignment());
         long progressAtNanos = System.nanoTime();
         while (left > 0 && (follow || hasUnread(consumer, ends))) {
+            if (follow) {
+                takeOn(partitions(consumer), EARLIEST, consumer);
+            }
             Map<TopicPartition, OffsetAndMetadata> printed = new HashMap<>();
             for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL)) {
                 TopicPartition source = new TopicPartition(topic, record.partition());
@@ -137,7 +156,6 @@ final class ConsumeCommand implements Callable<Integer> {
                     left--;
                     printer.print(record);
                     printed.put(source, new OffsetAndMetadata(record.offset() + 1));
-                    progressAtNanos = System.nanoTime();
                 }
             }
             if (!printer.flush()) {
@@ -146,8 +164,11 @@ final class ConsumeCommand implements Callable<Integer> {
             }
             if (group != null && !printed.isEmpty()) {
                 consumer.commitSync(printed);
+            }
+            if (!printed.isEmpty()) {
+                // Only now, since the time spent waiting for a slow pipe isn't the cluster's.
+                progressAtNanos = System.nanoTime();
             } else if (!follow
-                    && printed.isEmpty()
                     && System.nanoTime() - progressAtNanos
                             > kafka.terminal().timeout().toNanos()) {
                 throw AdminException.unavailable(

@@ -23,6 +23,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AfterAll;
@@ -119,6 +121,35 @@ class TopicCommandsIT {
                         .waitFor())
                 .isOne();
         refused(run("group describe unlucky" + operator), "there is no group");
+    }
+
+    @Test
+    void aFollowerReadsPartitionsThatAreAddedLater() throws Exception {
+        run("topic produce growing first" + operator).succeeded();
+        Path output = folder.resolve("grown");
+        Process follower =
+                Invocation.start(output, ("topic consume growing --follow --max 2" + operator).split(" ", -1));
+        try (Admin admin = Admin.create(new HashMap<>(cluster.endpoints().stockSettings(cluster.kafkaAddresses())))) {
+            await().atMost(Duration.ofSeconds(60))
+                    .until(() -> Files.readString(output).contains("first"));
+            admin.createPartitions(Map.of("growing", NewPartitions.increaseTo(2)))
+                    .all()
+                    .get();
+            run("topic produce growing second --partition 1" + operator).succeeded();
+            await().atMost(Duration.ofSeconds(60)).until(() -> !follower.isAlive());
+        } finally {
+            follower.destroy();
+        }
+        assertThat(output).hasContent("first\nsecond\n");
+    }
+
+    @Test
+    void aGroupThatBeganAtTheEndGetsAllThatCameSince() throws Exception {
+        String consume = "topic consume alerts --group pager --from latest" + operator;
+        run("topic produce alerts old" + operator).succeeded();
+        assertThat(pipe("", consume).succeeded().output()).isEmpty();
+        run("topic produce alerts new" + operator).succeeded();
+        assertThat(pipe("", consume).succeeded().output()).isEqualTo("new\n");
     }
 
     @Test
