@@ -1,5 +1,6 @@
 package io.cleave.server.security;
 
+import io.cleave.server.util.Disk;
 import io.cleave.common.Credentials;
 import io.cleave.core.access.Right;
 import io.cleave.core.ring.Address;
@@ -7,7 +8,6 @@ import io.cleave.server.util.ConfigException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import java.util.List;
@@ -138,8 +138,8 @@ public record KeyFolder(Path path) {
     /** By way of a temporary file, which only its owner can read, and which a running server never sees half of. */
     static void write(Path file, String text) {
         try {
-            Path draft = Files.createTempFile(Files.createDirectories(file.resolveSibling("")), ".new", "");
-            Files.move(Files.writeString(draft, text), file, StandardCopyOption.ATOMIC_MOVE);
+            Path draft = Files.createTempFile(Disk.createFolders(file.resolveSibling("")), ".new", "");
+            Disk.replace(file, Files.writeString(draft, text));
         } catch (IOException e) {
             throw new ConfigException("can't write " + file + ": " + e);
         }

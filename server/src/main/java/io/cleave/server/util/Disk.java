@@ -34,6 +34,16 @@ public final class Disk {
         }
     }
 
+    /** Creates a folder and its parents if need be, so that they survive a power loss. */
+    public static Path createFolders(Path folder) throws IOException {
+        if (!Files.isDirectory(folder)) {
+            Path parent = createFolders(folder.toAbsolutePath().resolveSibling(""));
+            Files.createDirectories(folder);
+            sync(parent);
+        }
+        return folder;
+    }
+
     /** Creates a folder if need be, and keeps other users from all that is in it, whatever the umask is. */
     public static Path createPrivateFolder(Path folder) throws IOException {
         Files.createDirectories(folder);
