@@ -41,6 +41,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [An admin client failed after another one with the same id had touched the topic](bugs/same-id-admin-refused.md) | partly fixed |
 | [Groups that commit faster than the write rate lose their members](bugs/write-rate-expels-members.md) | open |
 | [librdkafka's transactions can fail although they have time left](bugs/rdkafka-transactions-fail-under-faults.md) | open |
+| [A topic with a comma in its name can't be copied to a second site](bugs/comma-stops-second-site.md) | partly fixed |
 | [On BookKeeper, records couldn't be read while the metadata store was away](bugs/bookkeeper-reads-need-the-store.md) | a limit of the fault model |
 | [A commit for a deleted topic made its group skip a new topic's records](bugs/commit-reaches-new-topic.md) | settled |
 | [Clients of one token can keep each other's large requests waiting](bugs/clients-of-one-token-share-memory.md) | settled |
@@ -384,3 +385,14 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A node with another BookKeeper's URI acknowledged records that nobody could read](bugs/wrong-bookkeeper.md) | fixed |
 | [A tenant's tiny zstd batches stalled another tenant's compressed appends for 10 s](bugs/zstd-windows-stall-appends.md) | fixed |
 | [The upgrade from 5ad369d emptied every topic that had `retention.bytes=-1`](bugs/upgrade-empties-topics.md) | fixed |
+| [A mirrored carrier wrote old records into the second site's members](bugs/carrier-garbles-second-site.md) | fixed |
+| [`cleave topic consume --group G --from latest` skipped records between its runs](bugs/consume-from-latest-skips.md) | fixed |
+| [One feed stopped all copying to a second site](bugs/feed-stops-second-site.md) | fixed |
+| [`cleave topic consume --follow` left out partitions that were added later](bugs/follow-misses-new-partitions.md) | fixed |
+| [One record of 1 MiB stopped all copying to a second site](bugs/large-record-stops-second-site.md) | fixed |
+| [A group that was moved by the documented steps skipped records](bugs/migrated-group-skips.md) | fixed |
+| [A power loss soon after `cleave keys` emptied the files that it had written](bugs/power-loss-empties-keys.md) | fixed |
+| [A read from the earliest offset skipped the first records of a topic that was made anew](bugs/readall-skips-new-topics-start.md) | fixed |
+| [`cleave topic consume` into a slow pipe failed at the first move](bugs/slow-pipe-fails-consume.md) | fixed |
+| [A position in a deleted topic was called expired](bugs/stale-position-called-expired.md) | fixed |
+| [A handler that threw an Error left reads unanswered for good](bugs/throwing-handler-hangs-reads.md) | fixed |

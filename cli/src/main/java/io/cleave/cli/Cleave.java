@@ -14,6 +14,7 @@ import io.cleave.cli.machine.GatewayCommand;
 import io.cleave.cli.machine.KeysCommands;
 import io.cleave.cli.machine.ServerCommand;
 import io.cleave.cli.machine.TableCommands;
+import io.cleave.cli.mirror.MirrorCommands;
 import io.cleave.cli.split.PartitionCommands;
 import io.cleave.cli.split.PolicyCommands;
 import io.cleave.cli.split.SplitCommands;
@@ -51,6 +52,7 @@ import picocli.CommandLine.ScopeType;
             TopicCommands.class,
             FamilyCommands.class,
             GroupCommands.class,
+            MirrorCommands.class,
             RingCommands.class,
             FormatCommands.class,
             KeysCommands.class,

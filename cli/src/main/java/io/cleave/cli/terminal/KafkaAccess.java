@@ -78,13 +78,19 @@ public final class KafkaAccess {
         return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
     }
 
-    /** It creates no topic, commits nothing by itself, and fails rather than skip records. */
     public KafkaConsumer<byte[], byte[]> consumer(@Nullable String group) {
+        return consumer(settings(), group);
+    }
+
+    /** It creates no topic, commits nothing by itself, and fails rather than skip records. */
+    public static KafkaConsumer<byte[], byte[]> consumer(Map<String, Object> ofCluster, @Nullable String group) {
         UnpackedLibraries.avoidNoexec();
-        Map<String, Object> settings = settings();
+        Map<String, Object> settings = new HashMap<>(ofCluster);
         settings.put("allow.auto.create.topics", false);
         settings.put("enable.auto.commit", false);
         settings.put("auto.offset.reset", "none");
+        // So that a follower soon learns of new partitions.
+        settings.put("metadata.max.age.ms", 5000);
         if (group != null) {
             settings.put("group.id", group);
         }
@@ -135,15 +141,21 @@ public final class KafkaAccess {
                         : AdminException.invalid(message));
     }
 
-    private Map<String, Object> settings() {
+    /** Without an address or credentials. */
+    public Map<String, Object> settingsForAnyCluster() {
         System.getProperties().putIfAbsent(CLIENTS_LOG_LEVEL, "off");
         Map<String, Object> settings = new HashMap<>();
-        settings.put("bootstrap.servers", servers());
         settings.put("client.id", "cleave-command");
         settings.put("default.api.timeout.ms", timeoutMs());
         // It leaves time to ask a frozen owner's heir.
         settings.put("request.timeout.ms", timeoutMs() / 2);
         settings.put("enable.metrics.push", false);
+        return settings;
+    }
+
+    private Map<String, Object> settings() {
+        Map<String, Object> settings = settingsForAnyCluster();
+        settings.put("bootstrap.servers", servers());
         Credentials credentials = credentials();
         if (credentials != null) {
             settings.put("security.protocol", "SASL_SSL");

@@ -126,7 +126,9 @@ record DescribeConfigsApi(TopicDirectory directory, Supplier<SettingRules> rules
             for (TopicSetting setting :
                     wantsAll ? ConfigMessages.shownFor(settings) : EnumSet.allOf(TopicSetting.class)) {
                 var config = add(setting.key(), rules.valueOf(setting, settings), ConfigMessages.typeOf(setting))
-                        .setConfigSource(ConfigMessages.sourceOf(setting, settings));
+                        .setConfigSource(ConfigMessages.sourceOf(setting, settings))
+                        // MirrorMaker leaves such settings out, so it makes no second carrier or feed.
+                        .setReadOnly(TopicSetting.FIXED.contains(setting));
                 if (withSynonyms && settings.values().containsKey(setting)) {
                     config.synonyms().add(synonym(config.name(), config.value(), ConfigSource.TOPIC_CONFIG));
                 }

@@ -1,0 +1,134 @@
+package io.cleave.lab.interop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cleave.client.CleaveClient;
+import io.cleave.core.knownbugs.KnownBug;
+import io.cleave.lab.Needs;
+import io.cleave.lab.cluster.ClusterSpec;
+import io.cleave.lab.cluster.LocalCluster;
+import io.cleave.lab.command.Invocation;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows docs/operating/second-site.md, with the settings on that page, for the kinds of topic that Kafka doesn't have. */
+class SecondSiteIT {
+    private static final Path PAGE = Path.of("../docs/operating/second-site.md");
+    private static final String GROUP = "billing";
+    private static final String WITH_COMMA = "depot/52.5,13.4";
+    private static final List<String> COPIED =
+            List.of("orders", "documents/large", "shipment.", "shipment.1", "shipment._all", "stock.replica");
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path folder;
+
+    @Test
+    void everyTopicIsCopiedOrReported_andAMovedGroupSkipsNothing() throws Exception {
+        Needs.interop();
+        ClusterSpec spec = ClusterSpec.ofAllRoles().withPartitions(3);
+        try (LocalCluster first = LocalCluster.start(folder.resolve("main"), spec);
+                LocalCluster second = LocalCluster.start(folder.resolve("standby"), spec);
+                Site main = new Site(first.bootstrapServers());
+                Site standby = new Site(second.bootstrapServers())) {
+            run(
+                            main,
+                            "family add shipment. --feed 2 --admin "
+                                    + first.adminAddresses().get(0))
+                    .succeeded();
+            fill(main);
+            String settings = settingsFor(main, standby).toString();
+            Service mirror = Service.java(
+                    folder.resolve("mirror.log"), "connect", "org.apache.kafka.connect.mirror.MirrorMaker", settings);
+            try {
+                for (String topic : COPIED) {
+                    List<String> values = main.values(topic);
+                    assertThat(values).isNotEmpty();
+                    Service.await(topic + " is copied")
+                            .untilAsserted(() ->
+                                    assertThat(standby.values(topic)).containsExactlyInAnyOrderElementsOf(values));
+                }
+                Service.await("the check names only what is missing")
+                        .untilAsserted(() -> assertThat(run(standby, "mirror check --within 1s " + settings)
+                                        .output())
+                                .contains(
+                                        WITH_COMMA + " is missing",
+                                        "lists 8 topics, of which this cluster has 7 whole"));
+                KnownBug.stillShows(
+                        "comma-stops-second-site",
+                        () -> assertThat(standby.admin.listTopics().names().get())
+                                .contains(WITH_COMMA));
+                main.admin.deleteTopics(List.of(WITH_COMMA)).all().get();
+                run(standby, "mirror check " + settings).succeeded();
+            } finally {
+                mirror.kill();
+            }
+            assertThat(standby.values("shipment.1")).containsExactly("picked up", "delivered");
+
+            run(standby, "mirror offsets " + settings).succeeded();
+            assertThat(standby.admin
+                            .listConsumerGroupOffsets(GROUP)
+                            .partitionsToOffsetAndMetadata()
+                            .get())
+                    .containsAllEntriesOf(startsOf("orders"))
+                    .containsAllEntriesOf(startsOf("quiet"));
+
+            main.send("orders", "key", "never copied");
+            main.awaitAnswers();
+            Invocation stopped = run(standby, "mirror check --within 1s " + settings);
+            assertThat(stopped.output()).contains("orders has records that haven't been copied");
+            assertThat(stopped.exitCode()).isEqualTo(10);
+        }
+    }
+
+    private static void fill(Site main) throws Exception {
+        main.create("shipment.", Map.of("carrier", "true"));
+        main.create("orders", Map.of());
+        main.create("quiet", Map.of());
+        main.create(WITH_COMMA, Map.of());
+        main.send("shipment.", "shipment.1", "picked up");
+        main.awaitAnswers();
+        main.send("shipment.1", "shipment.1", "delivered");
+        main.send("orders", "key", "in one of its partitions");
+        main.send("stock.replica", "key", "under a name that MirrorMaker leaves out by default");
+        main.awaitAnswers();
+        try (CleaveClient client = CleaveClient.connect(main.servers)) {
+            client.append("documents/large", new byte[1 << 20]).get();
+        }
+        for (String topic : List.of("orders", "quiet")) {
+            main.admin.alterConsumerGroupOffsets(GROUP, startsOf(topic)).all().get();
+        }
+        Service.await("the feed has both records")
+                .until(() -> main.values("shipment._all").size() == 2);
+    }
+
+    private Path settingsFor(Site main, Site standby) throws Exception {
+        List<String> lines = new ArrayList<>(Files.readAllLines(PAGE));
+        lines.removeIf(line -> !line.matches(" {4}\\S+ = .*"));
+        lines.add("main.bootstrap.servers = " + main.servers);
+        lines.add("standby.bootstrap.servers = " + standby.servers);
+        // This only shortens the wait for its notes.
+        lines.add("offset.flush.interval.ms = 1000");
+        return Files.write(folder.resolve("mirror.properties"), lines);
+    }
+
+    private static Map<TopicPartition, OffsetAndMetadata> startsOf(String topic) {
+        return IntStream.range(0, Site.PARTITIONS)
+                .boxed()
+                .collect(
+                        Collectors.toMap(index -> new TopicPartition(topic, index), index -> new OffsetAndMetadata(0)));
+    }
+
+    private static Invocation run(Site site, String command) throws Exception {
+        return Invocation.of((command + " --timeout 60s --bootstrap " + site.servers).split(" ", -1));
+    }
+}
