@@ -8,6 +8,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.util.regex.Pattern;
 import javax.net.ssl.TrustManagerFactory;
 
 /**
@@ -17,13 +18,30 @@ import javax.net.ssl.TrustManagerFactory;
  * @param token the secret that says who is calling
  */
 public record Credentials(Path authority, String token) {
+    /** What can stand in an HTTP header and in Kafka's login settings. Their parsers quote anything else in their complaints. */
+    private static final Pattern TOKEN = Pattern.compile("[!-~&&[^\"\\\\]]+");
+
     /** Reads the token from a file, which keeps it out of command lines. */
     public static Credentials read(Path authority, Path tokenFile) {
         try {
-            return new Credentials(authority, Files.readString(tokenFile).strip());
+            String token = Files.readString(tokenFile).strip();
+            if (!TOKEN.matcher(token).matches()) {
+                throw new IllegalArgumentException(
+                        tokenFile + " doesn't hold a token, which is one word with nothing else in the file");
+            }
+            return new Credentials(authority, token);
         } catch (IOException e) {
-            throw new IllegalArgumentException("can't read a token from " + tokenFile + ": " + e, e);
+            // The name may be the token itself, and the cause would repeat it.
+            throw new IllegalArgumentException(Secrets.hiddenIn("can't read a token from " + tokenFile + ": " + e));
         }
+    }
+
+    /** For a header or a setting, whose parser would quote a malformed one. */
+    public String checkedToken() {
+        if (!TOKEN.matcher(token).matches()) {
+            throw new IllegalArgumentException("the token is malformed: it is one word, with no line break");
+        }
+        return token;
     }
 
     /** Trusts the certificates in a PEM file, and no others. */

@@ -1,39 +1,26 @@
 package io.cleave.cli.machine;
 
 import io.cleave.core.Units;
-import io.cleave.core.table.FormatLevel;
-import io.cleave.core.table.Snapshot;
-import io.cleave.core.table.Table;
 import java.time.Duration;
 import java.time.Instant;
 
-/** Says what could be lost by restoring a backup of a cluster that has run since. */
+/**
+ * Says what could be lost by restoring a backup of a cluster that has run since. Any setting may have changed meanwhile, so
+ * nothing that the backup holds is a reason to leave a risk out.
+ */
 final class RestoreForecast {
     private RestoreForecast() {}
 
-    static String of(Snapshot backedUp, Instant taken, Instant now) {
-        return ("This backup is %s old. What was acknowledged after %s may be lost.%s Start the nodes that were added since, too:"
+    static String of(Instant taken, Instant now) {
+        return ("This backup is %s old. What was acknowledged after %s may be lost."
+                        + " What the retention or a size limit has deleted since stays deleted, and either may have been tightened."
+                        + " If that took a node's last checkpoint before the backup, its topics lose their younger records too."
+                        + " Old copies of rewritten records are kept only for the newest backup. So if a later one has been taken,"
+                        + " 'cleave table forget-backup' has been run, or the cluster ran a version without that command,"
+                        + " compacted and long-lived topics may lose records OF ANY AGE. So may all other topics then, if the"
+                        + " reclaim age has been below the retention, by --reclaim-after or by the cluster's own choice."
+                        + " Start the nodes that were added since, too:"
                         + " older records may have moved there, and a stopped one is waited for only if another node's disk remembers it.")
-                .formatted(
-                        Units.duration(Duration.between(taken, now).abs()), taken, ofOlderRecords(new Table(backedUp)));
-    }
-
-    private static String ofOlderRecords(Table table) {
-        if (table.formatLevel() < FormatLevel.THIRD) {
-            return "";
-        }
-        if (!table.rounds().gated()) {
-            return " So may older records, if a topic has been made compacted or long-lived since, or --reclaim-after has been set.";
-        }
-        String ofKept =
-                (" Compacted and long-lived topics may lose records OF ANY AGE, because those are rewritten and their old"
-                                + " copies deleted, if the cluster went on for more than %s, or had a disk that was full or over the size limit.")
-                        .formatted(Units.duration(table.logRetention().grain()));
-        if (table.retention().allowsEarlyReclaim()) {
-            return ofKept + " So may other topics, if a later backup has been taken or a disk was full.";
-        }
-        return table.logRetention().ageMs() < table.retention().ageMs()
-                ? ofKept + " So may all other topics, because of --reclaim-after."
-                : ofKept;
+                .formatted(Units.duration(Duration.between(taken, now).abs()), taken);
     }
 }

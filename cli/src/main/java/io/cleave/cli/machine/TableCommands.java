@@ -93,6 +93,22 @@ public final class TableCommands {
         }
     }
 
+    @Command(
+            name = "forget-backup",
+            description =
+                    "Lets expiry go on without another backup. Restoring any earlier one may then lose records of any age.")
+    int forgetBackup(
+            @Option(names = "--config", required = true, paramLabel = "FILE", description = CONFIG) Path config) {
+        try (StoreSession store = connect(config)) {
+            return done(
+                    Backup.forgetNewest(store)
+                            ? "The cluster keeps nothing for its backups now, until you take another."
+                            : "The cluster knows of no backup, so it keeps nothing for one.");
+        } catch (StoreException e) {
+            return refused(e.getMessage());
+        }
+    }
+
     private static Backup take(StoreSession store, Config config, boolean evenIfBarred) {
         Backup backup = Backup.take(store, evenIfBarred);
         if (!backup.running() && OwnMembers.storeIdOf(store, config).isEmpty()) {
@@ -127,7 +143,7 @@ public final class TableCommands {
             if (since.acceptLoss || dryRun) {
                 done(
                         since.acceptLoss
-                                ? RestoreForecast.of(backup.table(), taken, Instant.now())
+                                ? RestoreForecast.of(taken, Instant.now())
                                 : "Nothing is lost if the cluster has stayed stopped.");
             }
             if (dryRun) {

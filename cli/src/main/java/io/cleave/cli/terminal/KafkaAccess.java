@@ -184,12 +184,7 @@ public final class KafkaAccess {
             throw new ConfigException("on a secure cluster this command needs both --ca and --client-token-file");
         }
         try {
-            Credentials credentials = Credentials.read(terminal.authority(), clientTokenFile);
-            // Kafka's parser would quote a malformed one in its complaint.
-            if (!credentials.token().matches("[!-~&&[^\"\\\\]]+")) {
-                throw new ConfigException(clientTokenFile + " doesn't hold a token");
-            }
-            return credentials;
+            return Credentials.read(terminal.authority(), clientTokenFile);
         } catch (IllegalArgumentException e) {
             throw new ConfigException(String.valueOf(e.getMessage()));
         }

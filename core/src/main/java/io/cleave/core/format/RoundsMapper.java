@@ -65,6 +65,7 @@ final class RoundsMapper {
                 .setLacksRoom(sweep.lacksRoom())
                 .setKeptBytes(sweep.keptBytes())
                 .setFleetingBytes(sweep.fleetingBytes())
+                .setKeepsNothing(sweep.keepsNothing())
                 .addAllForAge(toProto(swept.wish().forAge()))
                 .addAllForSize(toProto(swept.wish().forSize()))
                 .addAllRemovedLogs(swept.wish().removedLogs())
@@ -82,7 +83,8 @@ final class RoundsMapper {
                         proto.getHeldBy(),
                         proto.getLacksRoom(),
                         proto.getKeptBytes(),
-                        proto.getFleetingBytes()),
+                        proto.getFleetingBytes(),
+                        proto.getKeepsNothing()),
                 new ExpiryWish(
                         cutOf(proto.getForAgeList()),
                         cutOf(proto.getForSizeList()),

@@ -36,7 +36,7 @@ public interface LogEnds {
         return CompletableFuture.completedFuture(Map.of());
     }
 
-    /** Of the table and the logs' chains. It may be out of date. */
+    /** Of the table and the logs' chains. It may be an earlier one's, but is {@code NONE} only if the store had none after this call. */
     default CompletableFuture<BackupMark> newestBackup() {
         return CompletableFuture.completedFuture(BackupMark.NONE);
     }

@@ -14,6 +14,7 @@ import java.util.List;
  * @param keptBytes about how many live bytes its kept topics have
  * @param fleetingBytes how much this incarnation has appended to topics that are compacted, or whose retention is at most a
  *     quarter of the cluster's
+ * @param keepsNothing whether the sweep has met no kept topic with records, so that no backup needs the cut for those ranges
  */
 public record Sweep(
         long round,
@@ -22,4 +23,5 @@ public record Sweep(
         String heldBy,
         boolean lacksRoom,
         long keptBytes,
-        long fleetingBytes) {}
+        long fleetingBytes,
+        boolean keepsNothing) {}

@@ -59,6 +59,11 @@ public record Retention(long ageMs, long maxBytes, long reclaimAfterMs) {
         return reclaimAgeMs == ageMs ? this : new Retention(reclaimAgeMs, maxBytes);
     }
 
+    /** Whether logs go before the retention is over, so that ordinary topics are rewritten too. */
+    public boolean keepsEveryTopic(long earlyAgeMs) {
+        return ofLogs(earlyAgeMs).ageMs < ageMs;
+    }
+
     /** Whether the lease holder may shorten the reclaim age. Every topic is then kept, and a size limit deletes nothing of those. */
     public boolean allowsEarlyReclaim() {
         return reclaimAfterMs == AUTOMATIC && !limitsSize();
@@ -95,6 +100,20 @@ public record Retention(long ageMs, long maxBytes, long reclaimAfterMs) {
     /** Whether this could delete a record that the other would keep. */
     public boolean keepsLessThan(Retention other) {
         return ageMs < other.ageMs || limitsSizeMoreThan(other);
+    }
+
+    /**
+     * Whether topics that the other spares from the size limit may fall under this one's. A topic is spared only while its
+     * own retention is longer than the cluster's.
+     */
+    public boolean sparesFewerThan(Retention other) {
+        return limitsSize() && ageMs > other.ageMs;
+    }
+
+    /** Whether changing the table's retention to this could delete a record that would have stayed. */
+    public boolean needsConfirmingIn(Table table) {
+        // Without the gate no topic is spared.
+        return keepsLessThan(table.retention()) || (table.rounds().gated() && sparesFewerThan(table.retention()));
     }
 
     public boolean limitsSizeMoreThan(Retention other) {

@@ -65,7 +65,7 @@ class RoundsTest {
         stage.runUntil(() -> rounds().isOpen());
 
         report(0, earlier, List.of(HashRange.ALL));
-        Sweep all = new Sweep(rounds().number(), List.of(HashRange.ALL), false, "", false, 0, 0);
+        Sweep all = new Sweep(rounds().number(), List.of(HashRange.ALL), false, "", false, 0, 0, true);
         stage.receive(new Control.Swept(stage.member(0).incarnation(), 1, all, ExpiryWish.NONE));
         stage.run(3 * GRAIN_MS);
 
@@ -87,30 +87,91 @@ class RoundsTest {
         stage.runUntil(() -> droppable() == OLD_ENTRIES);
     }
 
-    @Test
-    void earlyReclaimingWaitsForABackupFromAfterTheSweepUnlessThereHasBeenNoneForARetention() {
-        stage.commit(new Change.ReclaimEarly(AGE_MS / 2), stage.table.ringVersion());
-        stage.replaceCoordinator();
+    @ParameterizedTest
+    @ValueSource(strings = {"by default", "early", "after a set time", "on full disks", "over the size limit"})
+    void oldCopiesStayUntilThereIsABackupFromAfterTheSweep(String reclaimed) {
+        switch (reclaimed) {
+            case "early" -> {
+                stage.commit(new Change.ReclaimEarly(AGE_MS / 2), stage.table.ringVersion());
+                stage.replaceCoordinator();
+            }
+            case "after a set time" ->
+                stage.ask(new OperatorRequest.SetRetention(null, null, AGE_MS / 2, false, "ada"));
+            case "on full disks" -> fillTheDisks();
+            case "over the size limit" -> {
+                stage.ask(new OperatorRequest.SetRetention(null, GIB, true, "ada"));
+                forSize = true;
+            }
+            default -> {}
+        }
         beginRound();
-        stage.backup = new BackupMark(stage.table.version(), stage.wallMillis());
+        takeBackup();
+        sweep(0, 1, 2);
+        stage.run(2 * AGE_MS);
+        assertThat(droppable()).isZero();
+        assertThat(stage.overview().expiry().waitedMs()).isGreaterThan(AGE_MS);
+        assertThat(stage.overview().expiry().holdUps())
+                .singleElement()
+                .asString()
+                .contains("newest backup");
+
+        takeBackup();
+        stage.runUntil(() -> droppable() == OLD_ENTRIES);
+        assertThat(stage.wallMillis() - stage.backup.takenAtMs()).isLessThan(GRAIN_MS);
+        assertThat(stage.overview().expiry().holdUps()).isEmpty();
+    }
+
+    @Test
+    void aForgottenBackupHoldsNothingBack() {
+        takeBackup();
+        beginRound();
         sweep(0, 1, 2);
         stage.run(2 * GRAIN_MS);
         assertThat(droppable()).isZero();
 
-        stage.backup = new BackupMark(stage.table.version(), stage.wallMillis());
+        stage.backup = BackupMark.NONE;
         stage.run(GRAIN_MS);
         assertThat(droppable()).isEqualTo(OLD_ENTRIES);
+    }
 
-        stage.ask(new OperatorRequest.SetRetention(AGE_MS + 1, null, false, "ada"));
+    @Test
+    void aBackupHoldsNothingBackWhereNoTopicIsKept() {
+        keptBytes = 0;
+        takeBackup();
+        beginRound();
         sweep(0, 1, 2);
-        stage.run(AGE_MS - 2 * GRAIN_MS);
+        stage.run(400);
+        assertThat(droppable()).isEqualTo(OLD_ENTRIES);
+    }
+
+    @Test
+    void theWaitOutlastsTheOnlyOwnerOfKeptTopics() {
+        beginRound();
+        sweep(2);
+        keptBytes = 0;
+        sweep(0, 1);
+        stage.nodes.get(2).silent = true;
+        stage.run(GRAIN_MS - 500);
+
+        assertThat(stage.down()).containsExactly(2);
         assertThat(droppable()).isZero();
-        stage.runUntil(() -> droppable() == OLD_ENTRIES);
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void logsAreReclaimedEarlyOnlyIfWhatFillsThemIsFleeting(boolean fleeting) {
+        fillTheLogs(fleeting);
+        assertThat(stage.table.logRetention().ageMs()).isEqualTo(fleeting ? 20_000 : 600_000);
+    }
+
+    @Test
+    void theGateAloneDoesNotAllowEarlyReclaiming() {
+        keptBytes = 0;
+        fillTheLogs(true);
+        assertThat(rounds().earlyAgeMs()).isZero();
+    }
+
+    private void fillTheLogs(boolean fleeting) {
         stage.ask(new OperatorRequest.SetRetention(600_000L, null, false, "ada"));
         stage.bytesInEach = 1 << 20;
         for (long second = 0; second < 60; second++) {
@@ -121,15 +182,11 @@ class RoundsTest {
             sweep(0, 1, 2);
             stage.run(1000);
         }
-
-        assertThat(stage.table.logRetention().ageMs()).isEqualTo(fleeting ? 20_000 : 600_000);
     }
 
     @Test
     void onFullDisksARoundWithoutRoomIsShortenedAndReleasedAtOnce() {
-        DiskUsage full = new DiskUsage(20 * GIB, GIB, 19 * GIB, DiskUsage.Level.FULL);
-        stage.nodes.forEach(node -> node.storage = new Control.Storage(full, true, List.of()));
-        stage.run(200);
+        fillTheDisks();
         beginRound();
         assertThat(3 * rounds().allowanceBytes()).isBetween(1L, GIB / 2);
 
@@ -200,10 +257,20 @@ class RoundsTest {
                 IntStream.range(0, nodes).mapToObj(ScriptedCluster.Actor::new).toList(), 2 * nodes, FormatLevel.THIRD);
         stage.ask(new OperatorRequest.SetRetention(AGE_MS, null, true, "ada"));
         assertThat(stage.table.rounds().gated()).isFalse();
-        Sweep wantsGate = new Sweep(0, List.of(), true, "", false, 0, 0);
+        Sweep wantsGate = new Sweep(0, List.of(), true, "", false, 0, 0, true);
         stage.receive(new Control.Swept(stage.member(0).incarnation(), 0, wantsGate, ExpiryWish.NONE));
         stage.runUntil(() -> stage.table.rounds().gated());
         return stage;
+    }
+
+    private void fillTheDisks() {
+        DiskUsage full = new DiskUsage(20 * GIB, GIB, 19 * GIB, DiskUsage.Level.FULL);
+        stage.nodes.forEach(node -> node.storage = new Control.Storage(full, true, List.of()));
+        stage.run(200);
+    }
+
+    private void takeBackup() {
+        stage.backup = new BackupMark(stage.table.version(), stage.wallMillis());
     }
 
     private void beginRound() {
@@ -225,7 +292,7 @@ class RoundsTest {
         stage.receive(new Control.Swept(
                 stage.member(node).incarnation(),
                 0,
-                new Sweep(round, ranges, false, heldBy, lacksRoom, keptBytes, fleetingBytes),
+                new Sweep(round, ranges, false, heldBy, lacksRoom, keptBytes, fleetingBytes, keptBytes == 0),
                 forSize ? new ExpiryWish(LogCut.NONE, old, List.of()) : new ExpiryWish(old, LogCut.NONE, List.of())));
     }
 

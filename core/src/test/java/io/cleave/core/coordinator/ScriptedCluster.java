@@ -80,6 +80,7 @@ final class ScriptedCluster implements Clock {
         boolean silent;
         boolean writable = true;
         boolean adopts = true;
+        boolean pledges = true;
         boolean cutFromStore;
         boolean failsToRead;
         boolean replays;
@@ -430,7 +431,7 @@ final class ScriptedCluster implements Clock {
             nodes.get(to.port()).following = follow.writer();
         } else if (message instanceof Control.Shed order) {
             takerByGiver.put(to.port(), order.taker());
-        } else if (message instanceof Control.RetentionPoll poll) {
+        } else if (message instanceof Control.RetentionPoll poll && nodes.get(to.port()).pledges) {
             var pledge = new Control.RetentionPledge(member(to.port()).incarnation(), poll.tableVersion(), 0);
             inbox.add(() -> coordinator.receive(to, pledge));
         } else if (message instanceof Survey survey) {

@@ -16,9 +16,11 @@ import io.cleave.core.table.Retention;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.settings.SettingsEdit;
 import io.cleave.core.topic.settings.TopicSetting;
+import io.cleave.core.topic.settings.TopicSettings;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -116,6 +118,20 @@ class RetentionChangeTest {
 
             s.ask(new SetRetention(1000L, null, null, true, true, "operator"));
             assertThat(s.table().retention().ageMs()).isEqualTo(1000);
+        });
+    }
+
+    @Test
+    void aTrialOfAKeptTopicLeavesTheGateOff() {
+        Scenario.idle(s -> {
+            TopicSettings longLived = new TopicSettings(1, Map.of(TopicSetting.RETENTION_MS, 1000 * HOUR_MS));
+            TopicOrder trial = new TopicOrder(TopicAction.PREPARE_PARTITION, TOPIC, 1, 0, longLived);
+            assertThat(s.order(s.ownerOf(TOPIC.topic()), trial).outcome()).isEqualTo(Outcome.OK);
+            TopicOrder question = new TopicOrder(TopicAction.CREATE, TOPIC, 1, TopicOrder.WANTS_TICKET, longLived);
+            assertThat(s.order(s.ownerOf(TOPIC.topic()), question).outcome()).isEqualTo(Outcome.NEEDS_TICKET);
+            s.world.runFor(3 * SECOND);
+
+            assertThat(s.table().rounds().gated()).isFalse();
         });
     }
 

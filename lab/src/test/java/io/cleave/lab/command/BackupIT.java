@@ -95,7 +95,8 @@ class BackupIT {
         stopAllButTheStore();
 
         moveToAnEmptyRoot();
-        table("restore", "--accept-loss").succeeded();
+        assertThat(table("restore", "--accept-loss").succeeded().output())
+                .contains("--reclaim-after", "size limit", "forget-backup");
         startAgain();
 
         appendToAll("last");

@@ -56,7 +56,7 @@ final class RetentionApi {
         if (order.dryRun()) {
             return view(overview, wanted, deletions(overview, wanted));
         }
-        if (!order.confirm() && wanted.keepsLessThan(overview.table().retention())) {
+        if (!order.confirm() && wanted.needsConfirmingIn(overview.table())) {
             throw new AdminException(
                     409,
                     "unconfirmed",
@@ -103,10 +103,7 @@ final class RetentionApi {
                                 .formatted(away));
             }
         }
-        if (!sentences.isEmpty() && overview.table().rounds().gated()) {
-            sentences.add("Compacted topics, and those whose own retention.ms is longer than %s, would lose nothing."
-                    .formatted(Units.duration(wanted.age())));
-        }
+        sentences.addAll(KeptForecast.describe(overview.table(), wanted));
         return sentences;
     }
 

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One process's settings, read from a properties file. */
 public final class Config {
+    /** A node's work at each change of the table grows with its partitions. With more, a few nodes fail over too slowly. */
+    private static final int MOST_INITIAL_PARTITIONS = 16_384;
+
     private final Map<Setting, String> given = new EnumMap<>(Setting.class);
     private @Nullable Keys keys;
 
@@ -41,6 +44,13 @@ public final class Config {
                 case TEXT -> text(setting);
             }
         }
+        // With no time at all, every lease would lapse, every node be evicted and every split be aborted at once.
+        for (Setting patience : List.of(Setting.LEASE, Setting.NODE_TIMEOUT, Setting.SPLIT_DEADLINE)) {
+            if (duration(patience).toMillis() == 0) {
+                throw wrong(patience);
+            }
+        }
+        initialPartitions();
         initialRetention();
         logEngine();
     }
@@ -168,6 +178,14 @@ public final class Config {
             throw wrong(Setting.RETENTION);
         }
         return retention;
+    }
+
+    public int initialPartitions() {
+        int partitions = number(Setting.PARTITIONS);
+        if (partitions < 1 || partitions > MOST_INITIAL_PARTITIONS) {
+            throw wrong(Setting.PARTITIONS);
+        }
+        return partitions;
     }
 
     public EngineKind logEngine() {

@@ -111,7 +111,11 @@ public enum Setting {
     SPLIT_DEADLINE("split.deadline", Kind.DURATION, "30s", "how long a split may go without progress"),
 
     HISTORY("table.history", Kind.NUMBER, "50000", "how many of the table's commits the store keeps; 256 at least"),
-    PARTITIONS("cluster.partitions", Kind.NUMBER, "64", "how many partitions a new cluster is seeded with"),
+    PARTITIONS(
+            "cluster.partitions",
+            Kind.NUMBER,
+            "64",
+            "how many partitions a new cluster is seeded with, from 1 to 16384"),
     RETENTION(
             "cluster.retention",
             Kind.DURATION,

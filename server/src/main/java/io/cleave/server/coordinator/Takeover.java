@@ -229,7 +229,7 @@ final class Takeover {
     private Commit seeding(Leader self) {
         Change seed = new Change.Seed(
                 UUID.randomUUID().toString(),
-                process.config().number(Setting.PARTITIONS),
+                process.config().initialPartitions(),
                 process.config().logEngine());
         Change retention = new Change.PutRetention(process.config().initialRetention());
         return commit(

@@ -1,5 +1,6 @@
 package io.cleave.server.log;
 
+import io.cleave.core.log.BackupMark;
 import io.cleave.core.log.LogEnds;
 import io.cleave.server.log.retention.CopyReport;
 import io.cleave.server.log.retention.ExpiryForecast;
@@ -10,6 +11,10 @@ import java.util.concurrent.CompletableFuture;
 
 /** The logs as a lease holder needs them: it closes evicted nodes' logs, and answers operators' questions. */
 public interface CoordinatorLogs extends LogEnds, AutoCloseable {
+    /** Every engine's chains are backed up, so none may do without this. */
+    @Override
+    CompletableFuture<BackupMark> newestBackup();
+
     /**
      * Reads only the chains that have changed since the last call, and callers share that work.
      *

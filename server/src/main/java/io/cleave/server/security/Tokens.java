@@ -1,5 +1,6 @@
 package io.cleave.server.security;
 
+import io.cleave.common.Secrets;
 import io.cleave.core.access.Right;
 import io.cleave.core.access.Token;
 import io.cleave.server.util.ConfigException;
@@ -22,7 +23,7 @@ import java.util.stream.Stream;
  */
 public record Tokens(List<Token> holders) {
     static final Tokens NONE = new Tokens(List.of());
-    public static final String SECRET_PREFIX = "cleave1_";
+    public static final String SECRET_PREFIX = Secrets.PREFIX;
     private static final int SECRET_BYTES = 32;
 
     private static final String HEADING = "cleave tokens, format 1";

@@ -3,7 +3,6 @@ package io.cleave.server.store;
 import io.cleave.core.format.Format;
 import io.cleave.core.log.BackupMark;
 import io.cleave.core.ring.Address;
-import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Snapshot;
 import io.cleave.core.table.Table;
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZKUtil;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
 
 /**
  * All that a cluster keeps in the store, but for the table's history. It says where records are, and holds none.
@@ -51,6 +51,7 @@ public record Backup(long takenAtMs, boolean running, Snapshot table, List<Znode
             }
             boolean running = session.call(client -> client.exists(layout.lease(), false)) != null
                     || !stillRunning(table.snapshot()).isEmpty();
+            markIfFirst(session, table);
             List<String> own = session.ownNodes();
             List<Znode> others = session.call(client -> readOthers(client, layout, own));
             Fence unchanged = Fence.ofRecord(session, stored).andAtVersion(layout.table(), table.version());
@@ -64,18 +65,36 @@ public record Backup(long takenAtMs, boolean running, Snapshot table, List<Znode
         throw new StoreException("the table keeps changing; try again when no split or failover is under way");
     }
 
-    /** Tells the cluster that this has been saved, so that it reclaims nothing early that a restore would need. */
+    /** An earlier backup's mark protects this one too. Without any, old copies could go before this one has been saved. */
+    private static void markIfFirst(StoreSession session, Table table) {
+        Layout layout = new Layout(session.root());
+        byte[] mark = MARK_FORMAT.encode(new BackupMark(table.version(), System.currentTimeMillis()));
+        Fence.whileExists(session, layout.marker(table.clusterId()))
+                .attempt(List.of(session.creation(layout.newestBackup(), mark)));
+    }
+
+    /** Tells the cluster that this has been saved, so that it may let go of what only earlier backups need. */
     public void markSaved(StoreSession session) {
         Layout layout = new Layout(session.root());
-        if (table.formatLevel() >= FormatLevel.THIRD) {
-            byte[] mark = MARK_FORMAT.encode(new BackupMark(table.version(), takenAtMs));
-            Fence ours = Fence.whileExists(session, layout.marker(table.clusterId()));
-            if (ours.attempt(List.of(session.creation(layout.newestBackup(), mark)))
-                            .outcome()
-                    != Fence.Outcome.WRITTEN) {
-                ours.write(List.of(Op.setData(layout.newestBackup(), mark, -1)));
-            }
+        Fence.whileExists(session, layout.marker(table.clusterId()))
+                .write(List.of(Op.setData(layout.newestBackup(), mark(), -1)));
+    }
+
+    byte[] mark() {
+        return MARK_FORMAT.encode(new BackupMark(table.version(), takenAtMs));
+    }
+
+    /** Has the cluster keep nothing for any backup that has been taken so far. Says whether it knew of one. */
+    public static boolean forgetNewest(StoreSession session) {
+        Layout layout = new Layout(session.root());
+        session.catchUp();
+        String clusterId = session.clustersInStore().stream().findFirst().orElseThrow(() -> noTable(session));
+        Stat mark = session.call(client -> client.exists(layout.newestBackup(), false));
+        if (mark != null) {
+            Fence.whileExists(session, layout.marker(clusterId))
+                    .write(List.of(Op.delete(layout.newestBackup(), mark.getVersion())));
         }
+        return mark != null;
     }
 
     /** The table may be about to move, and this store may be out of reach when it should be retired. */

@@ -105,7 +105,7 @@ public record Layout(String root) {
         return root + "/bookkeeper-instance";
     }
 
-    /** Holds a {@link io.cleave.core.log.BackupMark}, from format level 3 on. */
+    /** Holds a {@link io.cleave.core.log.BackupMark}. Builds without rounds of expiry pass over it, so it needs no format level. */
     public String newestBackup() {
         return root + "/newest-backup";
     }

@@ -94,6 +94,10 @@ public final class NewEpoch {
         new CarriedSettings(session).begin(claim, copied);
         Snapshot next = EpochChange.keepingEverything(EpochChange.forked(copied, clusterId, versionsSkipped));
         install(claim, next);
+        // The original's backups are of no use to the fork.
+        claim.delete(session.ownNodes().stream()
+                .filter(layout.newestBackup()::equals)
+                .toList());
         StoreRecord fresh = recordFor(next, session.location(), record.forkedFrom());
         claim.finish(List.of(
                 Op.delete(found.path(), found.version() + 1),

@@ -80,6 +80,7 @@ public final class Restoration {
         backup.others().stream()
                 .filter(znode -> layout.isCopiedByRestore(layout.root() + znode.path()))
                 .forEach(znode -> claim.create(layout.root() + znode.path(), znode.data()));
+        claim.create(layout.newestBackup(), backup.mark());
         if (movedOn) {
             new CarriedSettings(session).begin(claim, backup.table());
         }

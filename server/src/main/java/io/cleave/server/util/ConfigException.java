@@ -1,5 +1,7 @@
 package io.cleave.server.util;
 
+import io.cleave.common.Secrets;
+
 /** A configuration that can't be used. The message names the key and says what would do. */
 public final class ConfigException extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -11,7 +13,7 @@ public final class ConfigException extends RuntimeException {
     }
 
     private ConfigException(String message, boolean mayPass) {
-        super(message);
+        super(Secrets.hiddenIn(message));
         this.mayPass = mayPass;
     }
 

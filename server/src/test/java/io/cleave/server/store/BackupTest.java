@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cleave.core.log.BackupMark;
 import io.cleave.core.rollback.TableMark;
 import io.cleave.core.table.Incarnation;
 import io.cleave.server.log.LogEngine;
@@ -20,6 +21,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A regular job must never replace a good backup with a worse one. */
 class BackupTest {
@@ -105,6 +108,42 @@ class BackupTest {
                 .isInstanceOf(IOException.class);
         assertThat(Disk.load(file, Backup.FORMAT).others())
                 .anyMatch(znode -> znode.path().equals("/logs"));
+    }
+
+    @Test
+    void theFirstBackupIsProtectedBeforeItIsSavedAndALaterOneReplacesItOnlyThen() {
+        StoreSession session = filled("/marked", "cluster", 3);
+        ChainStore chains = new ChainStore(session);
+        Backup first = Backup.take(session);
+        assertThat(chains.newestBackup().join().tableVersion()).isEqualTo(3);
+
+        new TableWriter(session).write(Commits.lead(4, first.table().leader().fence()));
+        Backup second = Backup.take(session);
+        assertThat(chains.newestBackup().join().tableVersion()).isEqualTo(3);
+        second.markSaved(session);
+        assertThat(chains.newestBackup().join().tableVersion()).isEqualTo(4);
+
+        assertThat(Backup.forgetNewest(session)).isTrue();
+        assertThat(chains.newestBackup().join()).isEqualTo(BackupMark.NONE);
+        assertThat(Backup.forgetNewest(session)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRestoredStoreProtectsTheBackupThatItCameFrom(boolean movedOn) throws IOException {
+        Backup backup = Disk.load(file, Backup.FORMAT);
+        StoreSession target = store.connect(Map.of("store.root", "/restored"));
+        new Restoration(target, 10).restore(backup, movedOn);
+
+        assertThat(new ChainStore(target).newestBackup().join()).isEqualTo(new BackupMark(3, backup.takenAtMs()));
+    }
+
+    @Test
+    void aForkKeepsNothingForTheOriginalsBackup() {
+        StoreSession session = store.connect(Map.of("store.root", "/good"));
+        new NewEpoch(session, 10).fork("cluster", "staging");
+
+        assertThat(session.ownNodes()).doesNotContain(new Layout("/good").newestBackup());
     }
 
     private void assertRefused(StoreSession session, String why) {

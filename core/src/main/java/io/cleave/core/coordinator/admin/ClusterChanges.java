@@ -16,7 +16,7 @@ import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 
 /** The requests that change an open split, a member, the policy or the retention. Repeating one changes nothing more. */
 final class ClusterChanges {
@@ -138,19 +138,19 @@ final class ClusterChanges {
         return new OperatorAnswer.OfPolicy(policy);
     }
 
-    /** @param fence is given the new age before the change is drafted, and throws if that must wait */
-    OperatorAnswer setRetention(OperatorRequest.SetRetention request, LongConsumer fence) {
+    /** @param fence is given the new retention before the change is drafted, and throws if that must wait */
+    OperatorAnswer setRetention(OperatorRequest.SetRetention request, Consumer<Retention> fence) {
         Retention before = table.retention();
         Retention after = request.applyTo(before);
         if (!after.isValid()) {
             throw RefusedException.invalid(Retention.RULE);
         }
-        if (after.keepsLessThan(before) && !request.confirmed()) {
+        if (after.needsConfirmingIn(table) && !request.confirmed()) {
             throw RefusedException.conflict(
                     "changing the retention from %s to %s deletes records, so it must be confirmed"
                             .formatted(before.describe(), after.describe()));
         }
-        fence.accept(after.ageMs());
+        fence.accept(after);
         if (after.reclaimAfterMs() != Retention.AUTOMATIC && !table.rounds().gated()) {
             if (table.formatLevel() < FormatLevel.THIRD) {
                 throw RefusedException.conflict(

@@ -23,12 +23,16 @@ import java.util.Set;
 final class OwnerPoll {
     private static final long ASK_EVERY_MS = 100;
 
+    /** No owner counts as absent before it has had this long to answer about one version. */
+    private static final long TIME_TO_ANSWER_MS = 500;
+
     private final TermClock time;
     private final Network network;
     private final Set<Incarnation> awaited = new LinkedHashSet<>();
 
     private long version = -1;
     private long longestOwnMs;
+    private long openedAt;
     private long askedAt;
 
     OwnerPoll(TermClock time, Network network) {
@@ -47,25 +51,32 @@ final class OwnerPoll {
         return version == table.version();
     }
 
+    /** Whether it is open, and so young that healthy owners' answers may be on their way. */
+    boolean isFresh(Table table) {
+        return isOpen(table) && time.since(openedAt) < TIME_TO_ANSWER_MS;
+    }
+
     /**
      * Call this before anything else is added to a draft after which the cluster has that retention and level. It throws until
      * the owners have pledged, and turns the gate on if one of their topics must then outlive the logs.
      *
-     * @param waived whether to go ahead with the pledges that have come
+     * @param waived whether to go ahead without the owners that have had time to answer, and haven't
      */
     void fence(long ageMs, int formatLevel, boolean waived, CommitDraft draft, TableIndex index) {
         Table table = index.table();
         if (formatLevel < FormatLevel.THIRD || !couldSurpriseOwners(ageMs, table)) {
             return;
         }
-        if (!isOpen(table) && !waived) {
+        if (!isOpen(table)) {
             open(table);
         }
-        if (!awaited.isEmpty() && !waived) {
+        if (!awaited.isEmpty() && (!waived || isFresh(table))) {
             ask(index);
             throw stillAwaited(index);
         }
-        if (isOpen(table) && longestOwnMs > ageMs && !table.rounds().gated()) {
+        // The operator has given up only what isn't served. A live owner that is silent may have any topic.
+        boolean mayOutliveLogs = longestOwnMs > ageMs || awaited.stream().anyMatch(table::isLive);
+        if (mayOutliveLogs && !table.rounds().gated()) {
             draft.add(new Change.GateExpiry());
         }
     }
@@ -90,6 +101,7 @@ final class OwnerPoll {
     private void open(Table table) {
         version = table.version();
         longestOwnMs = 0;
+        openedAt = time.now();
         askedAt = time.now() - ASK_EVERY_MS;
         awaited.clear();
         table.partitions().forEach(partition -> awaited.add(partition.owner()));

@@ -1,5 +1,7 @@
 package io.cleave.core.coordinator.admin;
 
+import io.cleave.core.Units;
+import io.cleave.core.coordinator.expiry.KeepingMemory;
 import io.cleave.core.coordinator.membership.FailureDetector;
 import io.cleave.core.coordinator.membership.Membership;
 import io.cleave.core.coordinator.request.Basis;
@@ -23,6 +25,7 @@ import io.cleave.core.table.Commit;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.PastOrders;
 import io.cleave.core.table.Phase;
+import io.cleave.core.table.Retention;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
 import java.util.ArrayList;
@@ -132,6 +135,9 @@ public final class PendingRequests {
             } catch (RefusedException refusal) {
                 if (!refusal.mayPass() || time.since(waiting.askedAt) > TIMEOUT_MS) {
                     answer(waiting, refusal.answer());
+                } else if (mayPoll(waiting) && poll.isFresh(index.table())) {
+                    // A later request's commit would end the poll before the owners could answer.
+                    return;
                 }
             }
         }
@@ -204,8 +210,10 @@ public final class PendingRequests {
         if (waiting.request instanceof OperatorRequest.SetRetention set) {
             boolean waived = set.withoutAbsentOwners() && time.since(waiting.askedAt) > OWNERS_ABSENT_AFTER_MS;
             int level = index.table().formatLevel();
-            return new ClusterChanges(draft, index.table())
-                    .setRetention(set, ageMs -> poll.fence(ageMs, level, waived, draft, index));
+            return new ClusterChanges(draft, index.table()).setRetention(set, after -> {
+                checkMemoryFor(after, index.table());
+                poll.fence(after.ageMs(), level, waived, draft, index);
+            });
         }
         if (waiting.request instanceof OperatorRequest.AddFamily add) {
             return FamilyChanges.add(add.family(), draft, index.table());
@@ -226,6 +234,26 @@ public final class PendingRequests {
             return membership.acceptLoss(loss.node(), waiting.basis, draft, index.table());
         }
         return new ClusterChanges(draft, index.table()).apply(waiting.request);
+    }
+
+    /** Topics that exist can't be refused their memory later, so they would take it from the reserve for failovers. */
+    private void checkMemoryFor(Retention wanted, Table table) {
+        long earlyAgeMs = table.rounds().earlyAgeMs();
+        if (table.retention().keepsEveryTopic(earlyAgeMs)
+                || !wanted.keepsEveryTopic(wanted.allowsEarlyReclaim() ? earlyAgeMs : 0)) {
+            return;
+        }
+        if (!loads.coversAll(table)) {
+            throw RefusedException.notYet("nothing was changed, because not every partition's owner has said how much"
+                    + " memory its topics take; try again once 'cleave status' shows all of them served");
+        }
+        KeepingMemory memory = KeepingMemory.of(loads, failureDetector);
+        if (!memory.suffices()) {
+            throw RefusedException.conflict(
+                    ("with a reclaim age below the retention, the topics would take %s of the nodes' memory, where %s can be"
+                                    + " spared; add nodes or heap, delete topics, or use '--reclaim-after auto'")
+                            .formatted(Units.bytes(memory.neededBytes()), Units.bytes(memory.allowedBytes())));
+        }
     }
 
     public void resign() {

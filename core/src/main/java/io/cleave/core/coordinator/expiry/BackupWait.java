@@ -6,13 +6,14 @@ import io.cleave.core.log.BackupMark;
 import io.cleave.core.log.LogEnds;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Table;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps early reclaiming, which no operator has asked for, from spoiling the newest backup. That backup leads to where
- * records were before they were rewritten, so a swept round waits for the next one.
+ * Keeps a round from spoiling the newest backup, however old that is and however full the disks are. A backup leads to
+ * where records were before they were rewritten, so a swept round waits for the next one.
  */
 final class BackupWait {
     private static final long ASK_EVERY_MS = 2000;
@@ -20,11 +21,13 @@ final class BackupWait {
     private final TermClock time;
     private final LogEnds logs;
     private final Executor thread;
-    private long askedAt = -ASK_EVERY_MS;
+    private long round = -1;
+    private long askedAt;
 
     /** A version that was committed after the round's sweep had ended, if it is above the round's number. */
     private long sweptBy;
 
+    /** As the store had it at some time after the round's sweep. */
     private @Nullable BackupMark newest;
 
     BackupWait(TermClock time, LogEnds logs, Executor thread) {
@@ -35,29 +38,42 @@ final class BackupWait {
 
     /** For a round that has been swept. Unless the wait is over, it may add to the draft. */
     boolean isOver(CommitDraft draft, Table table) {
-        if (table.rounds().earlyAgeMs() == 0) {
+        ask(table.rounds().number());
+        if (newest == null) {
+            return false;
+        }
+        if (newest.equals(BackupMark.NONE)) {
+            // A first backup leaves its mark before it reads the chains, so it will hold all that the sweep wrote.
             return true;
         }
-        if (sweptBy <= table.rounds().number()) {
+        if (sweptBy <= round) {
             long version = draft.version();
             // It changes nothing, but tells later backups from earlier ones without a clock.
             draft.add(new Change.Ordered(List.of()));
-            draft.because("round " + table.rounds().number() + " of expiry has been swept");
+            draft.because("round " + round + " of expiry has been swept");
             draft.onLanding(() -> sweptBy = version);
-            newest = null;
             return false;
         }
-        if (time.since(askedAt) >= ASK_EVERY_MS) {
-            askedAt = time.now();
-            var unused = logs.newestBackup().thenAcceptAsync(mark -> newest = mark, thread);
-        }
-        return newest != null && !needsTheCut(newest, table, draft.wallMillis());
+        return newest.tableVersion() >= sweptBy;
     }
 
-    /** The ordinary records of a backup that is older than the retention would have gone anyway. */
-    private boolean needsTheCut(BackupMark backup, Table table, long nowMs) {
-        return !backup.equals(BackupMark.NONE)
-                && backup.tableVersion() < sweptBy
-                && nowMs - backup.takenAtMs() < table.retention().ageMs();
+    /** Why the wait isn't over, for an operator. */
+    String cause() {
+        return newest == null
+                ? "the store hasn't said whether a backup needs the old copies of rewritten records"
+                : ("the newest backup, of %s, needs the old copies of rewritten records; take another with"
+                                + " 'cleave table backup', or give it up with 'cleave table forget-backup'")
+                        .formatted(Instant.ofEpochSecond(newest.takenAtMs() / 1000));
+    }
+
+    private void ask(long sweptRound) {
+        if (round != sweptRound) {
+            round = sweptRound;
+            newest = null;
+        } else if (time.since(askedAt) < ASK_EVERY_MS) {
+            return;
+        }
+        askedAt = time.now();
+        var unused = logs.newestBackup().thenAcceptAsync(mark -> newest = round == sweptRound ? mark : newest, thread);
     }
 }

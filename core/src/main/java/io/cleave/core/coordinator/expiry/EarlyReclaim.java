@@ -16,9 +16,6 @@ import java.util.Collection;
 final class EarlyReclaim {
     private static final long SAMPLE_EVERY_MS = 2000;
 
-    /** About what a topic takes more once its owner has to keep it. */
-    private static final long HEAP_BYTES_TO_KEEP = 500;
-
     private final TermClock time;
     private final OwnerReports reports;
     private final PartitionLoads loads;
@@ -64,12 +61,17 @@ final class EarlyReclaim {
     }
 
     void adjust(CommitDraft draft, Table table) {
+        // The gate is no sign of a kept topic, since it is also turned on as a precaution.
+        if (!reports.hasHeardOfKeptRecords() && table.rounds().earlyAgeMs() == 0) {
+            return;
+        }
         // Owners know what is live only once they have swept at the present age.
         if (time.since(changedAt) < ReclaimAge.shortestMs(table.retention())) {
             return;
         }
         Collection<Control.PartitionLoad> measured = loads.all().values();
-        long wantedMs = ReclaimAge.choose(table, usage(table, measured), hasMemoryToKeepAll(measured));
+        long wantedMs = ReclaimAge.choose(
+                table, usage(table, measured), KeepingMemory.of(loads, nodes).suffices());
         if (wantedMs != table.rounds().earlyAgeMs()) {
             draft.add(new Change.ReclaimEarly(wantedMs));
             draft.because(
@@ -89,22 +91,12 @@ final class EarlyReclaim {
     }
 
     private ReclaimAge.Usage usage(Table table, Collection<Control.PartitionLoad> measured) {
-        boolean allAreKept = table.logRetention().ageMs() < table.retention().ageMs();
+        boolean allAreKept = table.retention().keepsEveryTopic(table.rounds().earlyAgeMs());
         return new ReclaimAge.Usage(
                 storedBytes(),
                 reports.keptBytes() + (allAreKept ? 0 : Math.max(0, lastingBytes)),
                 measured.stream().mapToLong(Control.PartitionLoad::topics).sum(),
                 reports.disks().size(),
                 recentBytes / recentMs);
-    }
-
-    private boolean hasMemoryToKeepAll(Collection<Control.PartitionLoad> measured) {
-        long needed = measured.stream()
-                .mapToLong(each -> each.heapBytes() + each.topics() * HEAP_BYTES_TO_KEEP)
-                .sum();
-        long limit = nodes.reports().values().stream()
-                .mapToLong(node -> node.memory().limitBytes())
-                .sum();
-        return needed <= limit - limit / 4;
     }
 }

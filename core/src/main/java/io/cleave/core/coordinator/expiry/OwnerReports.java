@@ -20,6 +20,7 @@ final class OwnerReports {
     private final FailureDetector nodes;
     private final Map<Integer, Control.Swept> byNode = new TreeMap<>();
     private long fleetingBytes;
+    private boolean hasHeardOfKeptRecords;
 
     OwnerReports(FailureDetector nodes) {
         this.nodes = nodes;
@@ -27,6 +28,7 @@ final class OwnerReports {
 
     void heard(Control.Swept report, Table table) {
         if (table.isLive(report.from()) && report.tableEpoch() == table.tableEpoch()) {
+            hasHeardOfKeptRecords |= report.sweep().keptBytes() > 0;
             Control.Swept before = byNode.put(report.from().node(), report);
             if (before != null && before.from().equals(report.from())) {
                 fleetingBytes += report.sweep().fleetingBytes() - before.sweep().fleetingBytes();
@@ -40,6 +42,11 @@ final class OwnerReports {
 
     Collection<Control.Swept> all() {
         return byNode.values();
+    }
+
+    /** In this term. */
+    boolean hasHeardOfKeptRecords() {
+        return hasHeardOfKeptRecords;
     }
 
     long keptBytes() {

@@ -44,7 +44,7 @@ public final class RoundRunner {
     private long begunAt;
     private long unsweptAt;
 
-    /** When it last wasn't waiting for any owner. */
+    /** When it last wasn't held up by an owner or a backup. */
     private long contentAt;
 
     public RoundRunner(TermClock time, FailureDetector nodes, PartitionLoads loads, LogEnds logs, Executor thread) {
@@ -80,12 +80,13 @@ public final class RoundRunner {
 
     public Overview.Expiry overview(Table table) {
         List<String> holdUps = new ArrayList<>();
-        long waitedMs = time.since(contentAt);
-        if (table.rounds().isOpen() && waitedMs >= WORRYING_HOLD_MS) {
-            causesOfWait(table, waitedMs).stream()
-                    .limit(Overview.WAITS_NAMED)
-                    .forEach(cause -> holdUps.add("nothing has expired for %s, so disks may fill: %s"
-                            .formatted(Units.duration(Duration.ofMillis(waitedMs)), cause)));
+        long waitedMs = table.rounds().isOpen() ? time.since(contentAt) : 0;
+        if (waitedMs >= WORRYING_HOLD_MS) {
+            (awaitsBackup ? List.of(backups.cause()) : causesOfWait(table, waitedMs))
+                    .stream()
+                            .limit(Overview.WAITS_NAMED)
+                            .forEach(cause -> holdUps.add("nothing has expired for %s, so disks may fill: %s"
+                                    .formatted(Units.duration(Duration.ofMillis(waitedMs)), cause)));
         }
         if (planner.keptRecordsCrowdTheLimit(table.retention()) && planner.waitsForSize(table)) {
             holdUps.add(
@@ -93,11 +94,7 @@ public final class RoundRunner {
                                     + " of what it allows; raise it, add nodes, or delete some of those")
                             .formatted(Units.bytes(reports.keptBytes())));
         }
-        if (awaitsBackup && time.since(unsweptAt) >= WORRYING_HOLD_MS && planner.anyDiskIsFilling()) {
-            holdUps.add(
-                    "dead bytes aren't reclaimed, because the newest backup needs them; take another with 'cleave table backup'");
-        }
-        return new Overview.Expiry(reports.keptBytes(), table.rounds().isOpen() ? waitedMs : 0, holdUps);
+        return new Overview.Expiry(reports.keptBytes(), waitedMs, holdUps);
     }
 
     private void advance(CommitDraft draft, Table table) {
@@ -108,20 +105,34 @@ public final class RoundRunner {
             planner.shorter(table).ifPresent(round -> begin(round, "a shorter round of expiry begins", draft));
             return;
         }
+        if (rounds.isOpen()) {
+            releaseIfDue(draft, table);
+            return;
+        }
         contentAt = time.now();
         long grainMs = table.logRetention().grain().toMillis();
-        if (rounds.isOpen()) {
-            // Until the wait is over, a backup from before the rewriting can still be restored with its records.
-            boolean waited = time.since(unsweptAt) >= grainMs || reports.keptBytes() == 0;
-            boolean pressing = planner.isSpaceShort(table);
-            awaitsBackup = !pressing && !backups.isOver(draft, table);
-            if (pressing || (waited && !awaitsBackup)) {
-                draft.add(new Change.ReleaseRound(rounds.number()));
-                draft.because("round " + rounds.number() + " of expiry is released");
-            }
-        } else if (rounds.gated()
-                && (time.since(begunAt) >= grainMs / ROUNDS_PER_GRAIN || planner.isSpaceShort(table))) {
+        if (rounds.gated() && (time.since(begunAt) >= grainMs / ROUNDS_PER_GRAIN || planner.isSpaceShort(table))) {
             planner.next(table).ifPresent(round -> begin(round, "a round of expiry begins", draft));
+        }
+    }
+
+    /** For a round that has been swept. */
+    private void releaseIfDue(CommitDraft draft, Table table) {
+        boolean hasOldCopies = swept.hasKeptRecords(table)
+                || table.retention().keepsEveryTopic(table.rounds().earlyAgeMs());
+        // Until a grain has passed, snapshots of the store and earlier backups can still be restored with their
+        // records.
+        boolean isDue = !hasOldCopies
+                || time.since(unsweptAt) >= table.logRetention().grain().toMillis()
+                || planner.isSpaceShort(table);
+        awaitsBackup = hasOldCopies && !backups.isOver(draft, table);
+        if (isDue && awaitsBackup) {
+            return;
+        }
+        contentAt = time.now();
+        if (isDue) {
+            draft.add(new Change.ReleaseRound(table.rounds().number()));
+            draft.because("round " + table.rounds().number() + " of expiry is released");
         }
     }
 

@@ -15,10 +15,12 @@ final class SweptRanges {
     private final List<HashRange> unmerged = new ArrayList<>();
     private HashRanges merged = new HashRanges(List.of());
     private long round = -1;
+    private boolean hasKeptRecords;
 
     void heard(Control.Swept report, Table table) {
         follow(table);
         if (report.tableEpoch() == table.tableEpoch() && report.sweep().round() == round) {
+            hasKeptRecords |= !report.sweep().keepsNothing();
             report.sweep().ranges().stream()
                     .filter(range -> !merged.covers(range))
                     .forEach(unmerged::add);
@@ -35,9 +37,16 @@ final class SweptRanges {
         return merged;
     }
 
+    /** Whether some sweep for the round has met a kept topic with records, even if its owner has gone since. */
+    boolean hasKeptRecords(Table table) {
+        follow(table);
+        return hasKeptRecords;
+    }
+
     private void follow(Table table) {
         if (round != table.rounds().number()) {
             round = table.rounds().number();
+            hasKeptRecords = false;
             unmerged.clear();
             merged = new HashRanges(List.of());
         }

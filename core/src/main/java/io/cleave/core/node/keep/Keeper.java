@@ -103,7 +103,8 @@ public final class Keeper {
                 heldBy,
                 lacksRoom,
                 keptBytes,
-                keeping.fleetingBytes());
+                keeping.fleetingBytes(),
+                !sweep.hasMetKeptRecords());
     }
 
     /** Returns when to be called again. Heartbeats wake the node often enough for the patrol. */

@@ -53,6 +53,7 @@ final class RoundSweep {
     private final NavigableSet<Long> open = new TreeSet<>();
     private final Set<Long> toCheck = new LinkedHashSet<>();
     private List<HashRange> swept = List.of();
+    private boolean hasMetKeptRecords;
     private boolean isChecking;
     private boolean mayHaveFinishedSome;
 
@@ -73,6 +74,10 @@ final class RoundSweep {
     /** Only those whose state is durable. */
     List<HashRange> swept() {
         return swept;
+    }
+
+    boolean hasMetKeptRecords() {
+        return hasMetKeptRecords;
     }
 
     /** The hashes of the topics that it has come to and hasn't cleared. */
@@ -133,6 +138,7 @@ final class RoundSweep {
         int[] visited = {0};
         long through = state.topics.scan(left, 0, (item, stamp) -> {
             if (rewrites.isRunning(item.hash()) || (item instanceof Topic topic && mayNeedEntries(topic))) {
+                hasMetKeptRecords = true;
                 open.add(item.hash());
                 toCheck.add(item.hash());
             }

@@ -66,6 +66,7 @@ public final class Keeping {
         return fleetingBytes;
     }
 
+    /** Only for settings that are about to be recorded, since it may have the gate turned on for good. */
     boolean admits(TopicSettings settings) {
         if (retentionMayHaveChanged()
                 && settings.retentionMs(0) > 0

@@ -235,7 +235,7 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
 
     private TopicResult performOnMissing(TopicOrder order, long epoch) {
         PartitionRef partition = order.partition();
-        if (!store.keeping.admits(order.settings())) {
+        if (order.action() == TopicAction.CREATE_PARTITION && !store.keeping.admits(order.settings())) {
             return TopicResult.NOT_OWNER;
         }
         return switch (order.action()) {
@@ -279,6 +279,9 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
             if (tickets.isOlderThanDeletion(order.token(), epoch, first.hash())) {
                 return TopicResult.of(Outcome.NO_SUCH_TOPIC);
             }
+        }
+        if (!store.keeping.admits(order.settings())) {
+            return TopicResult.NOT_OWNER;
         }
         Outcome admitted = store.admit(first, order.count());
         if (admitted != Outcome.OK) {

@@ -47,7 +47,7 @@ public final class AdminClient {
         tls = credentials == null ? null : trusting(credentials.authority());
         headers = credentials == null
                 ? Map.of(Http.CALLER, System.getProperty("user.name", ""))
-                : Map.of(Http.AUTHORIZATION, Http.BEARER + credentials.token());
+                : Map.of(Http.AUTHORIZATION, Http.BEARER + credentials.checkedToken());
         this.endpoints = List.copyOf(endpoints);
         this.timeout = timeout;
     }

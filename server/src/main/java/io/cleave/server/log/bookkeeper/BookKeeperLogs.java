@@ -1,5 +1,6 @@
 package io.cleave.server.log.bookkeeper;
 
+import io.cleave.core.log.BackupMark;
 import io.cleave.core.log.DiskUsage;
 import io.cleave.core.log.ExpiryWish;
 import io.cleave.core.log.KnownStarts;
@@ -117,6 +118,11 @@ public final class BookKeeperLogs implements Logs, CoordinatorLogs {
             starts.inherit(logId);
             return end;
         });
+    }
+
+    @Override
+    public CompletableFuture<BackupMark> newestBackup() {
+        return chains.newestBackup();
     }
 
     @Override

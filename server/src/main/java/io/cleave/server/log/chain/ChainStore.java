@@ -221,10 +221,13 @@ public final class ChainStore {
                         : fetchRemovals().thenApply(known -> known.logs().hasLedger(ledgerId)));
     }
 
-    /** Possibly out of date. */
+    /** It follows a write, so it isn't stale. */
     public CompletableFuture<BackupMark> newestBackup() {
-        return get(layout.newestBackup(), (bytes, unused) -> Backup.MARK_FORMAT.decode(bytes))
-                .thenApply(found -> found.orElse(BackupMark.NONE));
+        Znodes session = store.inOneSession();
+        return touchClock(session)
+                .thenCompose(now -> timed(session.get(layout.newestBackup())))
+                .thenApply(found -> found.map(data -> Backup.MARK_FORMAT.decode(data.bytes()))
+                        .orElse(BackupMark.NONE));
     }
 
     /** The instance id of the BookKeeper cluster that has the ledgers, if one has been recorded. Possibly out of date. */
