@@ -20,6 +20,13 @@ Full disks refuse appends and lose nothing, and the status names the backup long
 
 A first plan stored in the table whether the gate was only a precaution. That would have protected no cluster until its format level was raised.
 
+## Checkpoints
+
+Reading the code showed a second way to spoil a backup, which needs no kept topic. A restore replays each log from a checkpoint, and that reaches the retention before the records that follow it.
+So the mark lists where each replay begins, and `Expirer` keeps the logs from there until the backup is as old as the retention. That delays those ledgers by the checkpoint's age at the backup, and no more. `RetentionTest` shows it.
+
+A size limit doesn't wait for that in a cluster without kept records. Its operator has confirmed that records of any age may go, and one backup would otherwise switch the limit off. The restore's forecast says so.
+
 ## The cost
 
 One round is open at a time, and each needs a backup from after its sweep. So an entry goes up to two intervals between backups later than it could.

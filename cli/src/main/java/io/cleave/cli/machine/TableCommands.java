@@ -78,7 +78,7 @@ public final class TableCommands {
         try (StoreSession store = connect(config)) {
             Backup backup = BackupFile.save(
                     file, LogEngine.chainsInBackups(), () -> take(store, Config.read(config), evenIfBarred));
-            backup.markSaved(store);
+            backup.markSaved(store, LogEngine.replaysOf(backup));
             return done("Saved table version %d of cluster %s. %s"
                     .formatted(
                             backup.table().version(),
@@ -150,7 +150,8 @@ public final class TableCommands {
                 return ExitCodes.OK;
             }
             try (StoreSession store = OwnMembers.require(connect(config), Config.read(config))) {
-                Restoration restoration = new Restoration(store.repeatingLostCalls());
+                Restoration restoration =
+                        new Restoration(store.repeatingLostCalls()).keeping(LogEngine.replaysOf(backup));
                 if (since.acceptLoss) {
                     restoration.refusingSilentNodesBut(stopped.nodes);
                 }

@@ -1,6 +1,35 @@
 package io.cleave.core.log;
 
-/** What the store knows of the newest backup that has been saved. */
-public record BackupMark(long tableVersion, long takenAtMs) {
+import io.cleave.core.table.Retention;
+import java.util.List;
+
+/**
+ * What the store knows of the newest backup.
+ *
+ * @param replays the logs that a restore of it would replay
+ */
+public record BackupMark(long tableVersion, long takenAtMs, List<Replayed> replays) {
     public static final BackupMark NONE = new BackupMark(0, 0);
+
+    public record Replayed(long logId, long fromEntry) {}
+
+    public BackupMark(long tableVersion, long takenAtMs) {
+        this(tableVersion, takenAtMs, List.of());
+    }
+
+    /**
+     * The first entry of a log that age alone mustn't drop. A checkpoint is older than the records that follow it, and a
+     * restore can't find those without it, so it stays until they have all reached the retention.
+     */
+    public long neededFrom(long logId, Retention retention, long nowMs) {
+        // A mark from far in the future mustn't keep the logs until then.
+        if (Math.abs(nowMs - takenAtMs) >= retention.ageMs()) {
+            return Long.MAX_VALUE;
+        }
+        return replays.stream()
+                .filter(replay -> replay.logId() == logId)
+                .mapToLong(Replayed::fromEntry)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
 }

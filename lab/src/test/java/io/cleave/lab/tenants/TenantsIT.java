@@ -14,6 +14,7 @@ import io.cleave.client.Tail;
 import io.cleave.client.TopicRecord;
 import io.cleave.common.Credentials;
 import io.cleave.common.RelayTags;
+import io.cleave.common.Secrets;
 import io.cleave.core.access.Quota;
 import io.cleave.core.access.Right;
 import io.cleave.core.access.Scope;
@@ -117,7 +118,7 @@ class TenantsIT {
     static void stop() {
         owner.close();
         try (LocalCluster ending = cluster) {
-            assertThat(tenants.audited("changes") + tenants.audited("refusals")).doesNotContain(Tokens.SECRET_PREFIX);
+            assertThat(tenants.audited("changes") + tenants.audited("refusals")).doesNotContain(Secrets.PREFIX);
             assertThat(ending.processes()).noneMatch(ServerProcess::hasCrashed);
         }
     }

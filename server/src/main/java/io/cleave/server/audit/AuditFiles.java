@@ -1,7 +1,7 @@
 package io.cleave.server.audit;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
-import io.cleave.server.security.Tokens;
+import io.cleave.common.Secrets;
 import io.cleave.server.util.IntervalLimiter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -121,8 +121,7 @@ public final class AuditFiles implements AuditLog, AutoCloseable {
 
     /** Callers choose these texts, and may have put a token in one by mistake. */
     private static String quoted(String text) {
-        String safe = text.substring(0, Math.min(text.length(), MAX_FIELD_CHARS))
-                .replaceAll(Tokens.SECRET_PREFIX + "\\w*", "(a token)")
+        String safe = Secrets.hiddenIn(text.substring(0, Math.min(text.length(), MAX_FIELD_CHARS)))
                 .replaceAll("[^ -~]", "?");
         return '"' + new String(JsonStringEncoder.getInstance().quoteAsString(safe)) + '"';
     }

@@ -1,5 +1,6 @@
 package io.cleave.server.log;
 
+import io.cleave.core.log.BackupMark;
 import io.cleave.core.table.Table;
 import io.cleave.server.config.Config;
 import io.cleave.server.log.bookkeeper.BookKeeperEngine;
@@ -7,6 +8,7 @@ import io.cleave.server.log.builtin.BuiltinEngine;
 import io.cleave.server.log.chain.BackedUpChains;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.peer.ClusterIdentity;
+import io.cleave.server.store.Backup;
 import io.cleave.server.store.BackupFile;
 import io.cleave.server.store.StoreSession;
 import io.cleave.server.store.verify.OwnLedgers;
@@ -54,6 +56,10 @@ public interface LogEngine extends AutoCloseable {
     /** For both engines, since they keep their chains alike. */
     static BackupFile.Chains chainsInBackups() {
         return BackedUpChains::forgottenLedger;
+    }
+
+    static List<BackupMark.Replayed> replaysOf(Backup backup) {
+        return BackedUpChains.replaysOf(backup);
     }
 
     /** Blocks to ask a store, which needn't be trusted yet, whether a ledger ever joined a log there. */

@@ -23,7 +23,6 @@ import java.util.stream.Stream;
  */
 public record Tokens(List<Token> holders) {
     static final Tokens NONE = new Tokens(List.of());
-    public static final String SECRET_PREFIX = Secrets.PREFIX;
     private static final int SECRET_BYTES = 32;
 
     private static final String HEADING = "cleave tokens, format 1";
@@ -31,7 +30,7 @@ public record Tokens(List<Token> holders) {
     public static String newSecret() {
         byte[] random = new byte[SECRET_BYTES];
         new SecureRandom().nextBytes(random);
-        return SECRET_PREFIX + HexFormat.of().formatHex(random);
+        return Secrets.PREFIX + HexFormat.of().formatHex(random);
     }
 
     static Tokens read(Path file) {

@@ -74,14 +74,14 @@ public record Backup(long takenAtMs, boolean running, Snapshot table, List<Znode
     }
 
     /** Tells the cluster that this has been saved, so that it may let go of what only earlier backups need. */
-    public void markSaved(StoreSession session) {
+    public void markSaved(StoreSession session, List<BackupMark.Replayed> replays) {
         Layout layout = new Layout(session.root());
         Fence.whileExists(session, layout.marker(table.clusterId()))
-                .write(List.of(Op.setData(layout.newestBackup(), mark(), -1)));
+                .write(List.of(Op.setData(layout.newestBackup(), mark(replays), -1)));
     }
 
-    byte[] mark() {
-        return MARK_FORMAT.encode(new BackupMark(table.version(), takenAtMs));
+    byte[] mark(List<BackupMark.Replayed> replays) {
+        return MARK_FORMAT.encode(new BackupMark(table.version(), takenAtMs, replays));
     }
 
     /** Has the cluster keep nothing for any backup that has been taken so far. Says whether it knew of one. */

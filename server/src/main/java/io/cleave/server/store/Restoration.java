@@ -1,6 +1,7 @@
 package io.cleave.server.store;
 
 import com.google.common.collect.Lists;
+import io.cleave.core.log.BackupMark;
 import io.cleave.core.rollback.EpochChange;
 import io.cleave.core.rollback.SilentNodes;
 import io.cleave.core.rollback.TableMark;
@@ -28,6 +29,7 @@ public final class Restoration {
     private final Layout layout;
     private final long versionsSkipped;
     private Optional<Set<Integer>> declaredStopped = Optional.empty();
+    private List<BackupMark.Replayed> replays = List.of();
 
     public Restoration(StoreSession session) {
         this(session, VERSIONS_SKIPPED);
@@ -42,6 +44,12 @@ public final class Restoration {
     /** For a restore that begins a new epoch: it refuses while any other node gives no sign of being stopped. */
     public Restoration refusingSilentNodesBut(Set<Integer> stopped) {
         declaredStopped = Optional.of(stopped);
+        return this;
+    }
+
+    /** For the mark that protects the backup in this store. Only the log can read them from the chains. */
+    public Restoration keeping(List<BackupMark.Replayed> ofBackup) {
+        replays = ofBackup;
         return this;
     }
 
@@ -80,7 +88,7 @@ public final class Restoration {
         backup.others().stream()
                 .filter(znode -> layout.isCopiedByRestore(layout.root() + znode.path()))
                 .forEach(znode -> claim.create(layout.root() + znode.path(), znode.data()));
-        claim.create(layout.newestBackup(), backup.mark());
+        claim.create(layout.newestBackup(), backup.mark(replays));
         if (movedOn) {
             new CarriedSettings(session).begin(claim, backup.table());
         }

@@ -9,6 +9,7 @@ import io.cleave.core.format.TableMapper;
 import io.cleave.core.format.UnknownCaseException;
 import io.cleave.core.log.BackupMark;
 import io.cleave.core.proto.StoreProto;
+import io.cleave.core.proto.TableProto;
 
 /** The store's own bookkeeping, and backups, to and from {@code store.proto}. */
 public final class StoreFormats {
@@ -30,8 +31,19 @@ public final class StoreFormats {
             mark -> StoreProto.BackupMark.newBuilder()
                     .setTableVersion(mark.tableVersion())
                     .setTakenAtMs(mark.takenAtMs())
+                    .addAllReplays(mark.replays().stream()
+                            .map(replay -> TableProto.LogFront.newBuilder()
+                                    .setLogId(replay.logId())
+                                    .setBelow(replay.fromEntry())
+                                    .build())
+                            .toList())
                     .build(),
-            proto -> new BackupMark(proto.getTableVersion(), proto.getTakenAtMs()));
+            proto -> new BackupMark(
+                    proto.getTableVersion(),
+                    proto.getTakenAtMs(),
+                    proto.getReplaysList().stream()
+                            .map(front -> new BackupMark.Replayed(front.getLogId(), front.getBelow()))
+                            .toList()));
 
     private StoreFormats() {}
 

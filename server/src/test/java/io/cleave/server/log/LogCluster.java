@@ -1,6 +1,7 @@
 package io.cleave.server.log;
 
 import io.cleave.core.format.Formats;
+import io.cleave.core.log.BackupMark;
 import io.cleave.core.log.Logs;
 import io.cleave.core.ring.Address;
 import io.cleave.core.rollback.TableMark;
@@ -19,6 +20,8 @@ import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.chain.PausedChains;
 import io.cleave.server.log.time.Scheduler;
 import io.cleave.server.net.Sockets;
+import io.cleave.server.store.Backup;
+import io.cleave.server.store.Layout;
 import io.cleave.server.store.StoreRecord;
 import io.cleave.server.store.StoreSession;
 import io.cleave.server.util.Disk;
@@ -122,6 +125,11 @@ public final class LogCluster implements AutoCloseable {
         for (int reached = 0; reached < version; reached++) {
             session.current().setData(path, new byte[0], reached);
         }
+    }
+
+    public void markBackup(BackupMark mark) throws Exception {
+        String path = new Layout(session.root()).newestBackup();
+        session.current().multi(List.of(session.creation(path, Backup.MARK_FORMAT.encode(mark))));
     }
 
     /** A session that checks nothing takes its epoch to begin with the first version. */

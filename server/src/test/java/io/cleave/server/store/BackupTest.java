@@ -120,7 +120,7 @@ class BackupTest {
         new TableWriter(session).write(Commits.lead(4, first.table().leader().fence()));
         Backup second = Backup.take(session);
         assertThat(chains.newestBackup().join().tableVersion()).isEqualTo(3);
-        second.markSaved(session);
+        second.markSaved(session, LogEngine.replaysOf(second));
         assertThat(chains.newestBackup().join().tableVersion()).isEqualTo(4);
 
         assertThat(Backup.forgetNewest(session)).isTrue();
@@ -133,9 +133,11 @@ class BackupTest {
     void aRestoredStoreProtectsTheBackupThatItCameFrom(boolean movedOn) throws IOException {
         Backup backup = Disk.load(file, Backup.FORMAT);
         StoreSession target = store.connect(Map.of("store.root", "/restored"));
-        new Restoration(target, 10).restore(backup, movedOn);
+        List<BackupMark.Replayed> replays = List.of(new BackupMark.Replayed(LOG, 7));
+        new Restoration(target, 10).keeping(replays).restore(backup, movedOn);
 
-        assertThat(new ChainStore(target).newestBackup().join()).isEqualTo(new BackupMark(3, backup.takenAtMs()));
+        assertThat(new ChainStore(target).newestBackup().join())
+                .isEqualTo(new BackupMark(3, backup.takenAtMs(), replays));
     }
 
     @Test

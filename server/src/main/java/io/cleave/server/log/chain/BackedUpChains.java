@@ -1,23 +1,27 @@
 package io.cleave.server.log.chain;
 
+import io.cleave.core.log.BackupMark;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Table;
 import io.cleave.server.store.Backup;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 
-/** Compares the chains in two backups of one epoch. Logs move to new ledgers without a commit, so the tables can't tell. */
+/** The chains in a backup. Logs move to new ledgers without a commit, so its table can't tell what they hold. */
 public final class BackedUpChains {
     private static final String FOLDER = "/logs";
 
-    private final Map<Long, Long> lastLedgers = new TreeMap<>();
+    private final Map<Long, Chain> chains = new TreeMap<>();
     private RemovedLogs removed = RemovedLogs.NONE;
 
     private BackedUpChains(Backup backup) {
         for (Backup.Znode znode : backup.others()) {
             if (znode.path().startsWith(FOLDER + "/")) {
-                lastLedgers.put(
+                chains.put(
                         Long.valueOf(znode.path().substring(FOLDER.length() + 1)),
-                        ChainFormats.CHAIN.decode(znode.data()).lastLedgerId());
+                        ChainFormats.CHAIN.decode(znode.data()));
             } else if (znode.path().equals(FOLDER) && znode.data().length > 0) {
                 removed = ChainFormats.REMOVED_LOGS.decode(znode.data());
             }
@@ -28,10 +32,23 @@ public final class BackedUpChains {
     public static OptionalLong forgottenLedger(Backup previous, Backup next) {
         BackedUpChains now = new BackedUpChains(next);
         return new BackedUpChains(previous)
-                .lastLedgers.entrySet().stream()
+                .chains.entrySet().stream()
                         .filter(log -> !now.removed.hasLog(log.getKey())
-                                && now.lastLedgers.getOrDefault(log.getKey(), 0L) < log.getValue())
-                        .mapToLong(Map.Entry::getValue)
+                                && now.chains
+                                                .getOrDefault(log.getKey(), Chain.UNWRITTEN)
+                                                .lastLedgerId()
+                                        < log.getValue().lastLedgerId())
+                        .mapToLong(log -> log.getValue().lastLedgerId())
                         .findFirst();
+    }
+
+    public static List<BackupMark.Replayed> replaysOf(Backup backup) {
+        Table table = new Table(backup.table());
+        return new BackedUpChains(backup)
+                .chains.entrySet().stream()
+                        .filter(log -> table.mayReplay(Incarnation.ofLog(log.getKey())))
+                        .map(log -> new BackupMark.Replayed(
+                                log.getKey(), log.getValue().replayFrom()))
+                        .toList();
     }
 }

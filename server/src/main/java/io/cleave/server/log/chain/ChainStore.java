@@ -224,8 +224,16 @@ public final class ChainStore {
     /** It follows a write, so it isn't stale. */
     public CompletableFuture<BackupMark> newestBackup() {
         Znodes session = store.inOneSession();
-        return touchClock(session)
-                .thenCompose(now -> timed(session.get(layout.newestBackup())))
+        return touchClock(session).thenCompose(now -> newestBackup(session));
+    }
+
+    /** No older than the last survey. */
+    public CompletableFuture<BackupMark> recentBackup() {
+        return newestBackup(store);
+    }
+
+    private CompletableFuture<BackupMark> newestBackup(Znodes session) {
+        return timed(session.get(layout.newestBackup()))
                 .thenApply(found -> found.map(data -> Backup.MARK_FORMAT.decode(data.bytes()))
                         .orElse(BackupMark.NONE));
     }

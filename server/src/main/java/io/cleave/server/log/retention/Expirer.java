@@ -1,6 +1,7 @@
 package io.cleave.server.log.retention;
 
 import io.cleave.core.Clock;
+import io.cleave.core.log.BackupMark;
 import io.cleave.core.log.ExpiryWish;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.LogCut;
@@ -24,7 +25,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 
 /**
  * Takes old ledgers out of the chains of the logs that this node keeps, and spent chains out of the store. It touches
@@ -70,6 +70,7 @@ public final class Expirer {
         Set<Integer> withOlderLogs = new HashSet<>();
         Map<Integer, Map<Long, Chain>> removable = new HashMap<>();
         Map<Long, Long> wantedBelow = new HashMap<>();
+        BackupMark backup = null;
         for (long logId : survey.logIds()) {
             Incarnation writer = Incarnation.ofLog(logId);
             boolean blocksLaterLogs = true;
@@ -77,10 +78,12 @@ public final class Expirer {
                 long checkpoint = replayFrom.applyAsLong(logId);
                 Chain left = scheduler.await(
                         chains.update(logId, chain -> ages.raise(logId, chain).checkpointed(checkpoint)));
-                UnaryOperator<Chain> expiry =
-                        chain -> withoutOld(chain, writer, table, table.rounds().droppableBelow(logId));
-                if (!expiry.apply(left).equals(left)) {
-                    left = fence.drop(logId, expiry).orElse(left);
+                long released = table.rounds().droppableBelow(logId);
+                if (!withoutOld(left, writer, table, released).equals(left)) {
+                    backup = backup == null ? scheduler.await(chains.recentBackup()) : backup;
+                    long below = Math.min(released, backup.neededFrom(logId, table.retention(), survey.storeMillis()));
+                    left = fence.drop(logId, chain -> withoutOld(chain, writer, table, below))
+                            .orElse(left);
                 }
                 ages.note(logId, left);
                 if (table.rounds().gated()) {

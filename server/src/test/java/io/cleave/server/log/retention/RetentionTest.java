@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cleave.common.SystemClock;
 import io.cleave.core.Clock;
+import io.cleave.core.log.BackupMark;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.rollback.EpochChange;
@@ -92,6 +93,25 @@ class RetentionTest {
         assertExpired(stranger, log, second.first() - 1);
         assertThat(logs.firstKept(log.id).join()).isEqualTo(second.first());
         assertExpired(logs, log, second.first() - 1);
+    }
+
+    @Test
+    void theNewestBackupsCheckpointStaysUntilTheRecordsAfterItHaveReachedTheRetention() throws Exception {
+        WrittenLog log = closedLog();
+        cluster.members.retain(Retention.DEFAULT);
+        Expirer expirer = weekly();
+        expirer.expire(cluster.members::table);
+        long takenAtMs = System.currentTimeMillis() + Duration.ofDays(2).toMillis();
+        cluster.markBackup(new BackupMark(1, takenAtMs, List.of(new BackupMark.Replayed(log.id, 0))));
+
+        skipped = cluster.storeClockError = Duration.ofDays(8);
+        expirer.expire(cluster.members::table);
+        sweep(0, 1, 2);
+        log.checkReadable(cluster.newLogs(), log.appended);
+
+        skipped = cluster.storeClockError = Duration.ofDays(10);
+        expirer.expire(cluster.members::table);
+        assertExpired(cluster.newLogs(), log, log.appended - 1);
     }
 
     @Test
