@@ -27,6 +27,11 @@ So the mark lists where each replay begins, and `Expirer` keeps the logs from th
 
 A size limit doesn't wait for that in a cluster without kept records. Its operator has confirmed that records of any age may go, and one backup would otherwise switch the limit off. The restore's forecast says so.
 
+## A run on real processes
+
+Three nodes had a retention of 10 s and six kept topics. No round was released in the 30 s after a first backup, six were in the 10 s after it was forgotten, and ten more from then on, while backups began again.
+The last was restored after 45 more seconds of writing, with all 420 records from before it.
+
 ## The cost
 
 One round is open at a time, and each needs a backup from after its sweep. So an entry goes up to two intervals between backups later than it could.

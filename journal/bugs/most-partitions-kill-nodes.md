@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** A node's work in adopting partitions grows with the square of their number, and it sends no heartbeat meanwhile.
 
-**Fix.** `cluster.partitions` is at most 16,384, which is what the workloads of 1,000 nodes use. The work itself is unchanged.
+**Fix.** `cluster.partitions` is at most 16,384, which is what the workloads of 1,000 nodes use. The work itself is unchanged. In one run with that many on three nodes of a busy machine, appends went on 3.1 s after a kill.
 
 **Cost.** A cluster that was founded with more must drop the setting, which has no effect after the founding. Its table is still read.
 
