@@ -78,7 +78,7 @@ public final class TableCommands {
         try (StoreSession store = connect(config)) {
             Backup backup = BackupFile.save(
                     file, LogEngine.chainsInBackups(), () -> take(store, Config.read(config), evenIfBarred));
-            backup.markSaved(store);
+            backup.markSaved(store, LogEngine.replaysOf(backup));
             return done("Saved table version %d of cluster %s. %s"
                     .formatted(
                             backup.table().version(),
@@ -89,6 +89,22 @@ public final class TableCommands {
         } catch (IOException e) {
             return refused("can't write " + file + ": " + e);
         } catch (StoreException | MalformedException e) {
+            return refused(e.getMessage());
+        }
+    }
+
+    @Command(
+            name = "forget-backup",
+            description =
+                    "Lets expiry go on without another backup. Restoring any earlier one may then lose records of any age.")
+    int forgetBackup(
+            @Option(names = "--config", required = true, paramLabel = "FILE", description = CONFIG) Path config) {
+        try (StoreSession store = connect(config)) {
+            return done(
+                    Backup.forgetNewest(store)
+                            ? "The cluster keeps nothing for its backups now, until you take another."
+                            : "The cluster knows of no backup, so it keeps nothing for one.");
+        } catch (StoreException e) {
             return refused(e.getMessage());
         }
     }
@@ -127,14 +143,15 @@ public final class TableCommands {
             if (since.acceptLoss || dryRun) {
                 done(
                         since.acceptLoss
-                                ? RestoreForecast.of(backup.table(), taken, Instant.now())
+                                ? RestoreForecast.of(taken, Instant.now())
                                 : "Nothing is lost if the cluster has stayed stopped.");
             }
             if (dryRun) {
                 return ExitCodes.OK;
             }
             try (StoreSession store = OwnMembers.require(connect(config), Config.read(config))) {
-                Restoration restoration = new Restoration(store.repeatingLostCalls());
+                Restoration restoration =
+                        new Restoration(store.repeatingLostCalls()).keeping(LogEngine.replaysOf(backup));
                 if (since.acceptLoss) {
                     restoration.refusingSilentNodesBut(stopped.nodes);
                 }
