@@ -281,7 +281,8 @@ final class DirectoryMapper {
     private static DirectoryProto.TopicResult toProto(TopicResult result) {
         var proto = DirectoryProto.TopicResult.newBuilder()
                 .setOutcome(toProto(result.outcome()))
-                .setToken(result.token());
+                .setToken(result.token())
+                .setLoggedBytes(result.loggedBytes());
         if (result.topic() != null) {
             proto.setTopic(toProto(result.topic()));
         }
@@ -300,7 +301,8 @@ final class DirectoryMapper {
                 proto.hasTopic() ? fromProto(proto.getTopic()) : null,
                 proto.getToken(),
                 fromProto(proto.getSettings()),
-                proto.hasClock() ? AskerMapper.fromProto(proto.getClock()) : OwnerClock.NONE);
+                proto.hasClock() ? AskerMapper.fromProto(proto.getClock()) : OwnerClock.NONE,
+                proto.getLoggedBytes());
     }
 
     private static DirectoryProto.TopicInfo toProto(TopicInfo topic) {

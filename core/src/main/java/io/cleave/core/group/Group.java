@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A consumer group's stored state: all that moves when its coordinator changes. Only a {@link GroupChange} alters it. */
 public final class Group implements RingItem {
-    /** A group is checkpointed and copied whole, so it must fit in one log entry with room to spare. */
+    /** For its members and offsets. The rest of {@link #MAX_BODY_BYTES} always holds its phase and its abridged records of changes. */
     static final int MAX_BYTES = 3 << 20;
 
     /** Nothing is added beyond this, which leaves room for the offsets that it has to grow longer. */
@@ -73,11 +73,11 @@ public final class Group implements RingItem {
         return new Group(id, hash, true).inheriting(this);
     }
 
-    /** The record of changes passes from a group to its tombstone, and from that to the next group of the id. */
+    /** The record of changes passes from a group to its tombstone, which keeps few of its details, and from that to the next group of the id. */
     public Group inheriting(@Nullable RingItem earlier) {
         ChangeRecord record = earlier instanceof Group group ? group.changes() : null;
         if (record != null) {
-            changeRecords.put(GroupRecords.OTHERS, record);
+            changeRecords.put(GroupRecords.OTHERS, deleted ? record.abridged(ChangeRecord.USUAL_ENTRIES) : record);
         }
         return this;
     }
@@ -104,7 +104,7 @@ public final class Group implements RingItem {
 
     @Override
     public void readChanges(ByteReader in) {
-        changeRecords.read(in);
+        changeRecords.read(in, members.keySet());
     }
 
     GroupRecords changeRecords() {
@@ -118,9 +118,10 @@ public final class Group implements RingItem {
             GroupChange.read(in).applyTo(group);
         }
         if ((flags & ItemFlags.HAS_CHANGES) != 0) {
-            group.changeRecords.read(in);
+            group.readChanges(in);
         }
-        return group;
+        // Earlier builds stored tombstones with all their details, which may be more than the heap holds.
+        return group.deleted ? group.tombstone() : group;
     }
 
     @Override
@@ -133,6 +134,7 @@ public final class Group implements RingItem {
     /** A whole group is written as the changes that would build it. */
     @Override
     public void writeBody(ByteWriter out, int flags, int formatLevel) {
+        int start = out.size();
         List<GroupChange> open = pending.asChanges();
         out.varint(2L + members.size() + offsets.size() + open.size());
         phase.writeTo(out);
@@ -141,7 +143,12 @@ public final class Group implements RingItem {
         offsets.values().forEach(offset -> offset.writeTo(out));
         open.forEach(change -> change.writeTo(out));
         if ((flags & ItemFlags.HAS_CHANGES) != 0) {
+            int recordsStart = out.size();
             changeRecords.writeTo(out);
+            if (out.size() - start > MAX_BODY_BYTES) {
+                out.truncate(recordsStart);
+                changeRecords.writeAbridgedTo(out, members.keySet());
+            }
         }
     }
 

@@ -20,8 +20,13 @@ public final class GroupCoordinator {
      * What the node can still take.
      *
      * @param subscriptionBytes how much more of members' subscriptions it can hold
+     * @param forDetails whether it has memory to spare for a detailed record of changes, which even refused requests add to
      */
-    public record Room(boolean onDisk, boolean inMemory, long subscriptionBytes) {}
+    public record Room(boolean onDisk, boolean inMemory, long subscriptionBytes, boolean forDetails) {
+        public Room(boolean onDisk, boolean inMemory, long subscriptionBytes) {
+            this(onDisk, inMemory, subscriptionBytes, inMemory);
+        }
+    }
 
     final RebalanceProtocol membership;
     final Offsets offsets;

@@ -269,7 +269,7 @@ final class GroupOrdering {
     }
 
     private void add(String memberId, Entry entry) {
-        boolean hasRoom = memberId.isEmpty() && editor.room.inMemory();
+        boolean hasRoom = memberId.isEmpty() && editor.room.forDetails();
         editor.apply(
                 new GroupChange.Note(memberId, entry, hasRoom ? ChangeRecord.USUAL_ENTRIES : ChangeRecord.FEW_ENTRIES));
     }
@@ -286,7 +286,7 @@ final class GroupOrdering {
     }
 
     /** It is stored, and a collision can only cause a refusal. */
-    private static long hashOf(String name) {
+    static long hashOf(String name) {
         long hash = FNV_BASIS;
         for (int i = 0; i < name.length(); i++) {
             hash = (hash ^ name.charAt(i)) * FNV_PRIME;

@@ -3,8 +3,10 @@ package io.cleave.core.group;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.ordering.ChangeRecord;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A group's records of changes: one for each member, which goes with it, and one for all other clients. */
@@ -12,18 +14,47 @@ final class GroupRecords {
     /** In place of a member's id. */
     static final String OTHERS = "";
 
+    /** With these, the records of the most members take 430 KB at most. */
+    private static final int ENTRIES_OF_AN_ABRIDGED_MEMBER = 2;
+
+    /** Every member's id ends in a UUID, and so is longer. */
+    private static final int MAX_ALIAS_LENGTH = 16;
+
     private final Map<String, ChangeRecord> byMember = new LinkedHashMap<>(2);
     private int heapBytes;
 
-    void read(ByteReader in) {
+    /** Reads either form. */
+    void read(ByteReader in, Set<String> memberIds) {
+        Map<String, String> idsByAlias = new HashMap<>();
         for (int left = in.count(); left > 0; left--) {
-            put(in.string(), ChangeRecord.read(in));
+            String key = in.string();
+            if (!key.equals(OTHERS) && key.length() <= MAX_ALIAS_LENGTH && idsByAlias.isEmpty()) {
+                memberIds.forEach(id -> idsByAlias.put(aliasOf(id), id));
+            }
+            put(idsByAlias.getOrDefault(key, key), ChangeRecord.read(in));
         }
     }
 
     void writeTo(ByteWriter out) {
         out.varint(byMember.size());
         byMember.forEach((member, record) -> record.writeTo(out.string(member)));
+    }
+
+    /** For a group that has no room for the whole records. Members are named by a hash, and the loss of details can only cause a refusal. */
+    void writeAbridgedTo(ByteWriter out, Set<String> memberIds) {
+        GroupRecords abridged = new GroupRecords();
+        byMember.forEach((member, record) -> {
+            if (member.equals(OTHERS)) {
+                abridged.put(OTHERS, record.abridged(ChangeRecord.USUAL_ENTRIES));
+            } else if (memberIds.contains(member)) {
+                abridged.put(aliasOf(member), record.abridged(ENTRIES_OF_AN_ABRIDGED_MEMBER));
+            }
+        });
+        abridged.writeTo(out);
+    }
+
+    private static String aliasOf(String memberId) {
+        return Long.toHexString(GroupOrdering.hashOf(memberId));
     }
 
     boolean isEmpty() {

@@ -34,6 +34,7 @@ public final class ItemMap {
 
     private long heapBytes;
     private long tombstones;
+    private long tombstoneBytes;
 
     private boolean mayNeedUpkeep;
     private int formatLevel = FormatLevel.FIRST;
@@ -133,11 +134,9 @@ public final class ItemMap {
             indexOf(ItemKind.of(topic)).compute(topic.hash(), (hash, earlier) -> topic.isDeleted() ? null : topic);
         }
         ItemPage page = pages.of(topic.hash());
-        heapBytes -= page.heapBytes;
-        tombstones -= page.tombstones;
+        addToTotals(page, -1);
         page.put(topic, stamp);
-        tombstones += page.tombstones;
-        heapBytes += page.heapBytes;
+        addToTotals(page, 1);
         if (page.size >= ItemPage.CAPACITY) {
             pages.cutAt(page.hashes[page.size / 2]);
         }
@@ -174,11 +173,15 @@ public final class ItemMap {
 
     public void remove(long hash) {
         ItemPage page = pages.of(hash);
-        heapBytes -= page.heapBytes;
-        tombstones -= page.tombstones;
+        addToTotals(page, -1);
         page.remove(page.find(hash));
-        tombstones += page.tombstones;
-        heapBytes += page.heapBytes;
+        addToTotals(page, 1);
+    }
+
+    private void addToTotals(ItemPage page, long sign) {
+        heapBytes += sign * page.heapBytes;
+        tombstones += sign * page.tombstones;
+        tombstoneBytes += sign * page.tombstoneBytes;
     }
 
     /**
@@ -247,6 +250,19 @@ public final class ItemMap {
         return count;
     }
 
+    /** Their part of {@link #heapBytes()}. */
+    public long tombstoneBytes() {
+        return tombstoneBytes;
+    }
+
+    private long tombstoneBytes(HashRange range) {
+        long bytes = 0;
+        for (ItemPage page : pages.over(range)) {
+            bytes += page.tombstoneBytes(page.firstAtOrAfter(range.first()), page.firstAfter(range.last()));
+        }
+        return bytes;
+    }
+
     /** About how much of the heap all the topics take. */
     public long heapBytes() {
         return heapBytes;
@@ -269,6 +285,8 @@ public final class ItemMap {
         heapBytes -= removed.heapBytes;
         removed.tombstones = tombstones(range);
         tombstones -= removed.tombstones;
+        removed.tombstoneBytes = tombstoneBytes(range);
+        tombstoneBytes -= removed.tombstoneBytes;
         removed.formatLevel = formatLevel;
         indexes.forEach((kind, index) -> {
             removed.indexOf(kind).putAll(within(index, range));
@@ -284,6 +302,7 @@ public final class ItemMap {
     public void paste(HashRange range, ItemMap other) {
         heapBytes += other.heapBytes(range) - heapBytes(range);
         tombstones += other.tombstones(range) - tombstones(range);
+        tombstoneBytes += other.tombstoneBytes(range) - tombstoneBytes(range);
         pages.take(range, other.pages);
         mayNeedUpkeep |= other.mayNeedUpkeep;
         raiseFormatLevel(other.formatLevel);

@@ -3,6 +3,7 @@ package io.cleave.core.item;
 import io.cleave.core.ring.RingItem;
 import io.cleave.core.topic.Topic;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** Neighbouring topics in hash order. Stamps sit in an array of their own, so a search for changes touches no topic. */
 final class ItemPage {
@@ -20,6 +21,7 @@ final class ItemPage {
     long heapBytes;
 
     int tombstones;
+    long tombstoneBytes;
 
     /** Written so that the compiler can't leave out the reads in {@link #prefetch}. */
     long prefetched;
@@ -40,6 +42,9 @@ final class ItemPage {
 
     void put(RingItem topic, long stamp) {
         int slot = find(topic.hash());
+        if (slot >= 0 && tombstones > 0) {
+            tombstoneBytes -= tombstoneBytesAt(slot);
+        }
         if (slot < 0) {
             slot = -slot - 1;
             if (size == hashes.length) {
@@ -57,6 +62,7 @@ final class ItemPage {
         hashes[slot] = topic.hash();
         stamps[slot] = stamp;
         topics[slot] = topic;
+        tombstoneBytes += tombstoneBytesAt(slot);
     }
 
     /**
@@ -86,6 +92,7 @@ final class ItemPage {
     void remove(int slot) {
         heapBytes -= sizes[slot];
         tombstones -= countIn(topics[slot]);
+        tombstoneBytes -= tombstoneBytesAt(slot);
         shift(slot + 1, slot);
         topics[size] = null;
     }
@@ -102,6 +109,17 @@ final class ItemPage {
                 : Arrays.stream(topics, from, to).mapToInt(ItemPage::countIn).sum();
     }
 
+    /** Among the same slots. */
+    long tombstoneBytes(int from, int to) {
+        return to - from == size || tombstones == 0
+                ? tombstoneBytes
+                : IntStream.range(from, to).mapToLong(this::tombstoneBytesAt).sum();
+    }
+
+    private int tombstoneBytesAt(int slot) {
+        return topics[slot].isDeleted() ? sizes[slot] : 0;
+    }
+
     private static int countIn(RingItem item) {
         return item.isDeleted() ? 1 : 0;
     }
@@ -115,7 +133,9 @@ final class ItemPage {
         upper.heapBytes = sumOfSizes(slot, size);
         heapBytes -= upper.heapBytes;
         upper.tombstones = tombstones(slot, size);
+        upper.tombstoneBytes = tombstoneBytes(slot, size);
         tombstones -= upper.tombstones;
+        tombstoneBytes -= upper.tombstoneBytes;
         copyFrom(this, 0, slot);
         size = slot;
         return upper;

@@ -9,6 +9,9 @@ import java.util.concurrent.CompletableFuture;
  * bookies hold them is nobody else's business, so an entry's number is known before it is written and never changes.
  */
 public interface Logs extends LogReader, LogEnds {
+    /** The most that any engine takes in one entry. It leaves room for headers in 4 MiB. */
+    int MAX_ENTRY_BYTES = (4 << 20) - 4096;
+
     /** Starts a new incarnation's log. It takes entries at once, and writes them when it can. */
     Writer open(long logId, Listener listener);
 

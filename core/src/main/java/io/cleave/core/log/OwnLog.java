@@ -17,6 +17,12 @@ import java.util.Queue;
  * entries become durable in order, and if one never does, the incarnation is over.
  */
 public final class OwnLog {
+    /** The rest of an entry is for the small records that must follow a large one without a cut. */
+    public static final int MAX_RECORD_BYTES = Logs.MAX_ENTRY_BYTES - (64 << 10);
+
+    /** Far more than keeps the disks busy, and far less than the memory in which entries wait for them. */
+    private static final int BEHIND_BYTES = 16 << 20;
+
     private static final int FULL_ENTRY_BYTES = 256 << 10;
 
     /**
@@ -63,6 +69,7 @@ public final class OwnLog {
     private long lastDurableNanos;
     private int formatLevel = FormatLevel.FIRST;
     private int recordStart;
+    private RecordKind recordKind = RecordKind.APPEND;
     private boolean wanted = true;
     private boolean outOfSpace;
     private boolean expedited;
@@ -91,6 +98,7 @@ public final class OwnLog {
         if (!kind.isRoutine()) {
             routineFrom = entriesCut + 1;
         }
+        recordKind = kind;
         recordStart = open.size();
         return open.int32(0).int8(kind.code);
     }
@@ -108,10 +116,22 @@ public final class OwnLog {
         formatLevel = Math.max(formatLevel, level);
     }
 
+    /** Ends a record. One that fills over half of an entry may go into the next, so nothing before it may depend on it. */
     public RecordPosition end() {
+        if (open.size() > MAX_RECORD_BYTES && recordStart > EntryHeader.BYTES && recordStart < open.size() / 2) {
+            moveRecordToNextEntry();
+        }
         open.setInt32(recordStart, open.size() - recordStart - Integer.BYTES);
         wanted = true;
         return new RecordPosition(logId, entriesCut, recordStart);
+    }
+
+    private void moveRecordToNextEntry() {
+        byte[] both = open.toBytes();
+        int bodyStart = recordStart + Integer.BYTES + 1;
+        open.truncate(recordStart);
+        flushEntry();
+        begin(recordKind).raw(both, bodyStart, both.length - bodyStart);
     }
 
     /** The stamp of a change made now. */
@@ -326,6 +346,11 @@ public final class OwnLog {
     /** How much has been written and only queues for the disks. */
     public long backlogBytes() {
         return backlog.bytes();
+    }
+
+    /** Whether so much queues for the disks that all further work must wait until some of it is durable. */
+    public boolean isBehind() {
+        return backlog.bytes() >= BEHIND_BYTES;
     }
 
     public long entriesDurable() {

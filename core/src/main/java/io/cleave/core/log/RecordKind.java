@@ -47,7 +47,13 @@ public enum RecordKind {
     /** A topic's new mark for one of a carrier's streams. The batch that raised it follows. */
     MARK(24, FormatLevel.THIRD),
     /** How far a topic is known to be in its feed. */
-    FED(25, FormatLevel.FOURTH);
+    FED(25, FormatLevel.FOURTH),
+
+    /** Entries for a topic's record of changes. */
+    NOTES(45, FormatLevel.FIFTH),
+
+    /** A topic's whole state except for its producers, which stay as they are. */
+    AMENDED(46, FormatLevel.FIFTH);
 
     private static final @Nullable RecordKind[] BY_CODE = new RecordKind[256];
 

@@ -23,6 +23,7 @@ import io.cleave.core.node.serve.MemberHandler;
 import io.cleave.core.node.serve.NameScanner;
 import io.cleave.core.node.serve.OrphanWatch;
 import io.cleave.core.node.serve.ParticipantHandler;
+import io.cleave.core.node.serve.ProducerMemory;
 import io.cleave.core.node.serve.RequestHandler;
 import io.cleave.core.node.serve.TopicOrderHandler;
 import io.cleave.core.node.serve.TopicOrdering;
@@ -79,6 +80,7 @@ public final class Owner implements Logs.Listener {
     private final Checkpointer checkpointer;
     private final Keeper keeper;
     private final Grants grants;
+    private final ProducerMemory producers;
     private final ParticipantHandler participants;
     private final OrphanWatch orphans;
     private final AppendLatencies latencies;
@@ -109,8 +111,8 @@ public final class Owner implements Logs.Listener {
         latencies = new AppendLatencies(state, totals.appends());
         quotas = new TopicQuotas(self, state.topics, state::servedRanges, environment.network(), environment.clock());
         TopicStore store = new TopicStore(state, environment, settings.memory(), quotas, checkpointer::cutEntry);
-        handler = new RequestHandler(
-                state, environment, settings.memory(), waiting, store, latencies, grants, this::carry);
+        producers = new ProducerMemory(state, store, settings.memory(), environment.clock());
+        handler = new RequestHandler(state, environment, producers, waiting, store, latencies, grants, this::carry);
         carriers = new Carriers(state, environment, handler, store);
         feeds = new Feeds(state, environment, handler, store);
         uptime = new ClusterUptime(state, environment);
@@ -202,10 +204,10 @@ public final class Owner implements Logs.Listener {
         wakeAt = Math.min(wakeAt, stepSurvey());
         names.step();
         wakeAt = pledger.step() ? now : wakeAt;
-        wakeAt = Math.min(wakeAt, keeper.step(now, handler::isStalled));
+        wakeAt = Math.min(wakeAt, keeper.step(now, handler::isLogBusy));
         wakeAt = Math.min(wakeAt, Math.min(groups.step(), topics.step()));
         wakeAt = Math.min(wakeAt, feeds.step(now));
-        wakeAt = Math.min(wakeAt, transactors.step());
+        wakeAt = Math.min(wakeAt, Math.min(transactors.step(), producers.step(now)));
         wakeAt = Math.min(wakeAt, Math.min(follower.step(now), carriers.step(now)));
         wakeAt = Math.min(wakeAt, Math.min(quotas.step(), uptime.step(now)));
         orphans.step(now);
@@ -226,6 +228,7 @@ public final class Owner implements Logs.Listener {
     private void adopted() {
         handler.reconsiderHeld();
         transactors.lookForArrivals();
+        producers.adopted();
     }
 
     /** Only a hot owner is surveyed, so its appends get the thread for three times as long as each step has taken. */

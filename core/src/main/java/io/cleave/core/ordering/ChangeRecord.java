@@ -27,6 +27,9 @@ public final class ChangeRecord {
 
     private static final int MAX_SUBJECTS = 1 << 15;
 
+    /** For a record with few entries, and for a tombstone's. Forgotten clients alone may take 16. */
+    private static final int FEW_SUBJECTS = 128;
+
     /** With the 8-byte references that ZGC uses. */
     private static final int BASE_HEAP_BYTES = 112;
 
@@ -74,10 +77,10 @@ public final class ChangeRecord {
         entries.removeIf(entry -> clock - entry.at() > MEMORY.toNanos());
     }
 
-    /** The entry for a change that is asked for now. */
+    /** The entry for a change that is asked for now. It has no more details than a record could keep, since it is logged. */
     public Entry entryFor(Change change, Attempt attempt, Tenure tenure) {
         return new Entry(
-                change,
+                change.subjects().size() > MAX_SUBJECTS ? Change.of(Kind.UNKNOWN) : change,
                 clock,
                 attempt.connection(),
                 attempt.ageNanos(),
@@ -110,7 +113,22 @@ public final class ChangeRecord {
         clock = entry.at();
         dropWhatIsImpliedBy(entry);
         entries.add(entry.kind() == Kind.EDIT ? inPlaceOfSameEdits(entry) : mergedWithSameKind(entry));
-        while (count(Kind::hasClient) > maxEntries || subjects() > MAX_SUBJECTS) {
+        limitTo(maxEntries, maxEntries > FEW_ENTRIES ? MAX_SUBJECTS : FEW_SUBJECTS);
+    }
+
+    /** A copy with few subjects and no more than so many entries of clients. It makes late whatever this one does. */
+    public ChangeRecord abridged(int maxEntries) {
+        ChangeRecord copy = new ChangeRecord();
+        copy.entries.addAll(entries);
+        copy.clock = clock;
+        copy.startedAtNanos = startedAtNanos;
+        copy.inheritedThrough = inheritedThrough;
+        copy.limitTo(maxEntries, FEW_SUBJECTS);
+        return copy;
+    }
+
+    private void limitTo(int maxEntries, int maxSubjects) {
+        while (count(Kind::hasClient) > maxEntries || subjects() > maxSubjects) {
             loseDetail(maxEntries);
         }
     }

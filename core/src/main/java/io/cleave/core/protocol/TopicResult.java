@@ -14,14 +14,20 @@ import org.jspecify.annotations.Nullable;
  * @param token from {@link io.cleave.core.topic.TopicAction#PREPARE_PARTITION}, or the ticket that comes with {@link Outcome#NEEDS_TICKET}
  * @param settings those of the partition that the order found or created
  * @param clock if the order named its asker, or found a topic whose name has lately been deleted
+ * @param loggedBytes what the order has put into the log, for which the asker's token is charged
  */
 public record TopicResult(
-        Outcome outcome, @Nullable TopicInfo topic, long token, TopicSettings settings, OwnerClock clock) {
+        Outcome outcome,
+        @Nullable TopicInfo topic,
+        long token,
+        TopicSettings settings,
+        OwnerClock clock,
+        int loggedBytes) {
     public static final TopicResult NOT_OWNER = of(Outcome.NOT_OWNER);
     public static final TopicResult UNKNOWN = of(Outcome.UNKNOWN);
 
     public TopicResult(Outcome outcome, @Nullable TopicInfo topic, long token, TopicSettings settings) {
-        this(outcome, topic, token, settings, OwnerClock.NONE);
+        this(outcome, topic, token, settings, OwnerClock.NONE, 0);
     }
 
     public static TopicResult of(Outcome outcome) {
@@ -33,7 +39,11 @@ public record TopicResult(
     }
 
     public TopicResult with(OwnerClock newClock) {
-        return new TopicResult(outcome, topic, token, settings, newClock);
+        return new TopicResult(outcome, topic, token, settings, newClock, loggedBytes);
+    }
+
+    public TopicResult afterLogging(int bytes) {
+        return bytes == 0 ? this : new TopicResult(outcome, topic, token, settings, clock, bytes);
     }
 
     /** The asker calls it once, as the answer comes. */

@@ -11,6 +11,12 @@ import org.jspecify.annotations.Nullable;
  * group. {@code ItemKind} lists the kinds, and {@code ItemCodec} stores them.
  */
 public interface RingItem {
+    /**
+     * The most that {@link #writeBody} may write. An item is never divided, so a log record must hold this after a run of other
+     * items, which a checkpoint, a hand-over and an inheritance each end at 256 KiB or sooner.
+     */
+    int MAX_BODY_BYTES = (4 << 20) - (336 << 10);
+
     long hash();
 
     String name();

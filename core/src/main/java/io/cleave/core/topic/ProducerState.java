@@ -91,7 +91,6 @@ final class ProducerState {
      */
     boolean hasExpired(long wallSeconds, long nowNanos, boolean crowded) {
         if (!crowded && Math.abs(wallSeconds - lastWriteSeconds) <= MEMORY_SECONDS) {
-            watchedSinceMinute = UNWATCHED;
             return false;
         }
         // In whole minutes, so that a crowd expires in batches, each of which costs a rewrite of the topic.

@@ -33,6 +33,9 @@ public final class Topic implements RingItem {
     private static final int HEAP_BYTES_PER_PRODUCER = 128;
     private static final int MIN_INDEX_HEAP_BYTES = 128;
 
+    /** A writer or two, and their restarts. The number of topics bounds what these take. */
+    private static final int FEW_PRODUCERS = 4;
+
     /** What few topics have shares one field. */
     private record RareParts(
             @Nullable TopicCounters counters, @Nullable TopicTransactions transactions) {
@@ -167,7 +170,7 @@ public final class Topic implements RingItem {
     @Override
     public int heapBytes() {
         int contents = Math.max(MIN_INDEX_HEAP_BYTES, index.heapBytes())
-                + Math.max(1, producers.length) * (HEAP_BYTES_PER_PRODUCER + (hasDigests ? LastBatches.HEAP_BYTES : 0))
+                + Math.max(1, producers.length) * heapBytesPerProducer()
                 + settings.heapBytes()
                 + (family == null ? 0 : family.heapBytes())
                 + (ages == null ? 0 : ages.heapBytes())
@@ -177,6 +180,20 @@ public final class Topic implements RingItem {
         return BASE_HEAP_BYTES
                 + name.length()
                 + (deleted ? Math.max(0, record - TOMBSTONES_FREE_HEAP_BYTES) : contents + record);
+    }
+
+    private int heapBytesPerProducer() {
+        return HEAP_BYTES_PER_PRODUCER + (hasDigests ? LastBatches.HEAP_BYTES : 0);
+    }
+
+    /** The part of {@link #heapBytes} that is for producers beyond the first few. */
+    public int crowdHeapBytes() {
+        return Math.max(0, producers.length - FEW_PRODUCERS) * heapBytesPerProducer();
+    }
+
+    /** Whether one more would add nothing to {@link #crowdHeapBytes}. */
+    public boolean hasFewProducers() {
+        return producers.length < FEW_PRODUCERS;
     }
 
     /** Whether storing the batch would add a producer beyond the first, and so take memory that isn't counted yet. */
@@ -459,7 +476,12 @@ public final class Topic implements RingItem {
 
     /** Says whether it forgot any. The topic must then be written whole, so that a replay forgets the same ones. */
     public boolean forgetIdleProducers(long wallMillis, long nowNanos) {
-        return TopicProducers.forgetIdle(this, wallMillis, nowNanos);
+        return TopicProducers.forgetIdle(this, wallMillis, nowNanos, false);
+    }
+
+    /** The same, but it waits only for {@link Append#SURELY_REMEMBERED}, counted from an earlier call. */
+    public boolean forgetIdleProducersEarly(long wallMillis, long nowNanos) {
+        return TopicProducers.forgetIdle(this, wallMillis, nowNanos, true);
     }
 
     /** For {@code ItemPage.prefetch}. The result means nothing. */

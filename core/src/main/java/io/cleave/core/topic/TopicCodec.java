@@ -115,6 +115,10 @@ public final class TopicCodec {
     }
 
     static void writeBody(Topic topic, ByteWriter out, int flags) {
+        writeBody(topic, topic.producers, out, flags);
+    }
+
+    static void writeBody(Topic topic, ProducerState[] producers, ByteWriter out, int flags) {
         out.int64(topic.life);
         if ((flags & PARTITIONED) != 0) {
             out.varint(topic.partition());
@@ -162,8 +166,8 @@ public final class TopicCodec {
         out.varint(topic.end)
                 .varint(topic.bytesAppended)
                 .signedVarint(topic.maxTimestamp)
-                .varint(topic.producers.length);
-        for (ProducerState producer : topic.producers) {
+                .varint(producers.length);
+        for (ProducerState producer : producers) {
             producer.writeTo(out);
         }
     }

@@ -12,6 +12,9 @@ public record TopicMemory(long capacityBytes) {
     /** So they take a few percent of the memory for topics. */
     private static final int BYTES_FOR_EACH_TOMBSTONE = 16 << 10;
 
+    /** A group's usual one takes 1.5 KB. Larger ones count as several. */
+    private static final int BYTES_OF_A_TOMBSTONE = 2 << 10;
+
     /** The rest of the heap is for requests, fetch sessions, entries that are being replayed, and the collector. */
     public static TopicMemory ofHeap(long heapBytes) {
         return new TopicMemory(heapBytes / 2);
@@ -45,6 +48,11 @@ public record TopicMemory(long capacityBytes) {
     /** How many a checkpoint keeps for their records of changes. */
     public long tombstonesKept() {
         return Math.min(MAX_TOMBSTONES, limitBytes() / BYTES_FOR_EACH_TOMBSTONE);
+    }
+
+    /** What tombstones with so many bytes count as, wherever their number is limited. */
+    public static long tombstonesCounted(long number, long bytes) {
+        return Math.max(number, bytes / BYTES_OF_A_TOMBSTONE);
     }
 
     /** Whether another may be added for a name that was only asked about. The next checkpoint may be far off. */

@@ -114,6 +114,8 @@ class LogExamplesTest {
         Map<String, byte[]> examples = Examples.readBytes(Examples.current(FILE));
         // The features' own tests of examples have these.
         Set<RecordKind> found = EnumSet.of(
+                RecordKind.NOTES,
+                RecordKind.AMENDED,
                 RecordKind.BLOCK,
                 RecordKind.EXTENTS,
                 RecordKind.MARK,

@@ -35,6 +35,9 @@ final class FakeLogs implements LogLayer {
     private static final long RETRY = 50 * World.MS;
     private static final int MAX_ENTRY_BYTES = (4 << 20) - 4096;
 
+    /** A real writer keeps these in direct memory, and its process ends when that is used up. */
+    private static final int MAX_BYTES_NOT_DURABLE = 64 << 20;
+
     private static final class Log {
         final List<byte[]> entries = new ArrayList<>();
         int durable;
@@ -379,6 +382,7 @@ final class FakeLogs implements LogLayer {
     }
 
     private final class LogWriter implements Logs.Writer {
+        private final List<Long> bytesThrough = new ArrayList<>(List.of(0L));
         private final Host host;
         private final Executor life;
         private final long logId;
@@ -434,6 +438,11 @@ final class FakeLogs implements LogLayer {
                 expiry.appended(logId);
             }
             int count = ++appended;
+            bytesThrough.add(bytesThrough.get(count - 1) + bytes.length);
+            long notDurable = bytesThrough.get(count) - bytesThrough.get(reported);
+            world.require(
+                    notDurable <= MAX_BYTES_NOT_DURABLE,
+                    () -> host + " has piled up " + notDurable + " bytes for its log");
             world.trace(() ->
                     "log %s gets entry %d, of %d bytes".formatted(Incarnation.ofLog(logId), count - 1, bytes.length));
             world.after(wire.latency(), () -> store(count));

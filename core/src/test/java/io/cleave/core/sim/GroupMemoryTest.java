@@ -110,6 +110,44 @@ class GroupMemoryTest {
     }
 
     @Test
+    void refusedRequestsAboutMissingGroupsLeaveRoomForTopics() {
+        Scenario.idle(SMALL, s -> {
+            NodeHost node = s.ownerOf(TOPIC);
+            List<String> missing = groupsAt(s, node, "missing", 20);
+            deleteMissingOffsets(s, missing, 30_000);
+            for (int client = 0; client < 150; client++) {
+                deleteMissingOffsets(s, missing, 1);
+            }
+
+            assertThat(s.append(node, TOPIC)).isEqualTo(Outcome.OK);
+        });
+    }
+
+    @Test
+    void requestsThatChangeNothingInTheirGroupsLeaveRoomForTopics() {
+        Scenario.idle(SMALL, s -> {
+            NodeHost node = s.ownerOf(TOPIC);
+            List<String> groups = groupsAt(s, node, "small", 20);
+            groups.forEach(group -> commit(s, node, group, 0, 1, ""));
+            deleteMissingOffsets(s, groups, 1000);
+
+            assertThat(s.append(node, TOPIC)).isEqualTo(Outcome.OK);
+        });
+    }
+
+    private static void deleteMissingOffsets(Scenario s, List<String> groups, int partitions) {
+        List<OffsetKey> keys = IntStream.range(0, partitions)
+                .mapToObj(i -> new OffsetKey("missing", i))
+                .toList();
+        new StockScript(s)
+                .changeAll(
+                        groups.stream()
+                                .map(group -> new GroupRequest.DeleteOffsets(group, keys))
+                                .toList(),
+                        List.of());
+    }
+
+    @Test
     void longerMetadataNeedsMemoryToo() {
         Scenario.idle(SMALL, s -> {
             NodeHost node = s.ownerOf(TOPIC);
@@ -120,7 +158,7 @@ class GroupMemoryTest {
                     .filter(partition -> commit(s, node, group, partition, 1, "m".repeat(4000)) == GroupError.NONE)
                     .count();
 
-            assertThat(stored * 4000).isBetween(4000L, CAPACITY_BYTES * 5L / 4);
+            assertThat(stored * 4000).isBetween(4000L, CAPACITY_BYTES / 2L);
         });
     }
 
@@ -161,7 +199,7 @@ class GroupMemoryTest {
         return written.get();
     }
 
-    private static NodeHost addTenants(Scenario s) {
+    static NodeHost addTenants(Scenario s) {
         for (String name : List.of("a", "b")) {
             s.ask(new OperatorRequest.AddToken(
                     new Token(name, Right.CLIENT, name.repeat(64), Scope.under(name + "."), Quota.NONE, false, false),
@@ -171,7 +209,7 @@ class GroupMemoryTest {
         return s.ownerOf(TOPIC);
     }
 
-    private static List<String> groupsAt(Scenario s, NodeHost node, String prefix, int count) {
+    static List<String> groupsAt(Scenario s, NodeHost node, String prefix, int count) {
         return namesAt(s, node, prefix, count, GroupIds::hash);
     }
 
@@ -186,7 +224,7 @@ class GroupMemoryTest {
                 .toList();
     }
 
-    private static GroupError commit(Scenario s, NodeHost node, String group, int first, int count, String metadata) {
+    static GroupError commit(Scenario s, NodeHost node, String group, int first, int count, String metadata) {
         Map<OffsetKey, CommittedOffset> offsets = new HashMap<>();
         IntStream.range(first, first + count)
                 .forEach(partition -> offsets.put(new OffsetKey("t", partition), new CommittedOffset(1, -1, metadata)));

@@ -20,6 +20,8 @@ import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.TopicStateResult;
@@ -30,6 +32,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A script's handle on a plain cluster in fair weather. All of the simulator's checks run underneath it. */
 final class Scenario {
@@ -43,8 +46,8 @@ final class Scenario {
     private final Map<String, Long> lives = new HashMap<>();
     private long splitId = -1;
 
-    private Scenario(long seed, ClusterShape shape) {
-        world = new World(seed, null);
+    private Scenario(long seed, @Nullable Consumer<String> trace, ClusterShape shape) {
+        world = new World(seed, trace);
         cluster = new Cluster(world, shape);
         wire = cluster.wire;
         client = new Client(cluster);
@@ -68,13 +71,17 @@ final class Scenario {
 
     static void idle(ClusterShape shape, Consumer<Scenario> script) {
         for (long seed = 0; seed < SEEDS; seed++) {
-            Scenario scenario = new Scenario(seed, shape);
-            script.accept(scenario);
-            scenario.cluster.heal();
-            scenario.cluster.settleAndReadBack();
-            scenario.cluster.restartEverything();
-            scenario.cluster.settleAndReadBack();
+            idle(seed, null, shape, script);
         }
+    }
+
+    static void idle(long seed, @Nullable Consumer<String> trace, ClusterShape shape, Consumer<Scenario> script) {
+        Scenario scenario = new Scenario(seed, trace, shape);
+        script.accept(scenario);
+        scenario.cluster.heal();
+        scenario.cluster.settleAndReadBack();
+        scenario.cluster.restartEverything();
+        scenario.cluster.settleAndReadBack();
     }
 
     Table table() {
@@ -157,6 +164,11 @@ final class Scenario {
 
     Outcome append(NodeHost node, String topic) {
         return append(node, topic, Broker.NO_RING);
+    }
+
+    /** In one request, of which the history knows nothing. */
+    List<Appended> appendAll(NodeHost node, List<Append> batches) {
+        return awaitAnswer(answer -> node.call(broker -> broker.append(Broker.NO_RING, batches, answer)));
     }
 
     void look(NodeHost node, String topic, Consumer<TopicStateResult> answer) {

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.OperatorAnswer;
 import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.group.ClientsChange;
 import io.cleave.core.group.GroupIds;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.group.OffsetKey;
 import io.cleave.core.node.state.Broker;
+import io.cleave.core.ordering.Attempt;
+import io.cleave.core.ordering.ClientConnection;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.sim.StockConnection.Answer;
@@ -19,7 +22,9 @@ import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.settings.TopicSetting;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Stock clients' calls, one at a time, to a {@link Scenario}'s topic and group. */
@@ -34,7 +39,7 @@ final class StockScript {
 
     final Scenario scenario;
 
-    private StockScript(Scenario scenario) {
+    StockScript(Scenario scenario) {
         this.scenario = scenario;
     }
 
@@ -101,6 +106,22 @@ final class StockScript {
 
     Answer commit(StockConnection over, GroupRequest.Sender sender, long offset) {
         return scenario.awaitAnswer(answer -> over.commit(GROUP, sender, KEY, offset, answer));
+    }
+
+    /** Sends them all at once to their groups' owners, over a new connection of a new client. None may be late. */
+    <R> List<R> changeAll(List<? extends GroupRequest<R>> requests, List<OffsetKey> missing) {
+        List<R> answers = new ArrayList<>();
+        long client = scenario.world.random.nextLong();
+        for (GroupRequest<R> request : requests) {
+            NodeHost owner = scenario.cluster.nodes.get(ownerOf(GroupIds.hash(request.groupId())));
+            var connection = new ClientConnection(client, client, owner.nanos(), ClientConnection.Route.DIRECT);
+            owner.change(
+                    Broker.NO_RING,
+                    new ClientsChange<>(request, Attempt.arrivingAt(owner.nanos(), connection), Map.of(), missing),
+                    answer -> answers.add(answer.orElseThrow()));
+        }
+        scenario.await("every change is answered", () -> answers.size() == requests.size());
+        return answers;
     }
 
     /** Somebody else does both. */

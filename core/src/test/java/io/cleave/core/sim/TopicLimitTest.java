@@ -138,11 +138,17 @@ class TopicLimitTest {
                             node,
                             TopicAction.CREATE,
                             namesOf(s, node, "filler/").limit(100).toList()));
-            List<Append> crowd = IntStream.range(0, 3000)
-                    .mapToObj(producer -> new Batch(0, heavy, producer, 0, 1, 0).attempt(0))
-                    .toList();
-            s.<List<Appended>>awaitAnswer(
-                    answer -> victim.call(broker -> broker.append(Broker.NO_RING, crowd, answer)));
+            s.manage(victim, TopicAction.CREATE, heavy);
+            String group = GroupMemoryTest.groupsAt(s, victim, "readers", 1).get(0);
+            GroupMemoryTest.commit(s, victim, group, 0, 1, "");
+            // The first few producers of each topic, and a group's offsets, may grow beyond the limit.
+            s.appendAll(
+                    victim,
+                    fill(s, victim).stream()
+                            .flatMap(topic -> IntStream.range(0, 4)
+                                    .mapToObj(producer -> new Batch(0, topic, producer, 0, 1, 0).attempt(0)))
+                            .toList());
+            GroupMemoryTest.commit(s, victim, group, 1, 280, "");
             s.world.runFor(4 * SECOND);
 
             victim.crash();
@@ -175,8 +181,9 @@ class TopicLimitTest {
             List<Appended> answers =
                     s.awaitAnswer(answer -> node.call(broker -> broker.append(Broker.NO_RING, newcomers, answer)));
 
-            assertThat(answers.get(1500).outcome()).isEqualTo(Outcome.OK);
-            assertThat(answers.subList(2000, 3000)).containsOnly(Appended.without(Outcome.TOO_MANY_PRODUCERS));
+            // The limit has room for 780, less what the other topics take. The reserve isn't for them.
+            assertThat(answers.get(500).outcome()).isEqualTo(Outcome.OK);
+            assertThat(answers.subList(780, 3000)).containsOnly(Appended.without(Outcome.TOO_MANY_PRODUCERS));
         });
     }
 

@@ -65,12 +65,10 @@ public final class Principal {
         }
     }
 
-    /** For what a request about a group has put into the log. */
-    public void chargeGroupWrite(int bytes) {
+    /** For what a change to a group or a topic has put into the log. Returns the nanoseconds until the next may begin. */
+    public long chargeLogged(int bytes) {
         Throttles current = throttles;
-        if (current != null) {
-            current.groupWrites().charge(bytes);
-        }
+        return current == null ? 0 : current.changes().charge(bytes);
     }
 
     /** A token with a scope or a quota on bytes must leave as many connections free as it has, so it can't lock others out. */

@@ -3,15 +3,15 @@ package io.cleave.server.security;
 /**
  * One token's throttles at one server. Every request's bytes count against exactly one of the first three.
  *
- * @param groupWrites for the bytes that its requests about groups put into the log
+ * @param changes for the bytes that its changes to groups and topics put into the log
  */
-public record Throttles(Throttle writes, Throttle reads, Throttle others, Throttle groupWrites) {
+public record Throttles(Throttle writes, Throttle reads, Throttle others, Throttle changes) {
     public enum Kind {
         WRITE,
         READ,
-        /** It counts as {@link #OTHER}, and also waits until what the token's groups have written is paid for. */
-        GROUP_CHANGE,
-        /** Metadata, heartbeats and administration. */
+        /** It counts as {@link #OTHER}, and also waits until what the token's changes have written is paid for. */
+        CHANGE,
+        /** Metadata, heartbeats and questions. */
         OTHER
     }
 
@@ -24,7 +24,7 @@ public record Throttles(Throttle writes, Throttle reads, Throttle others, Thrott
         return switch (kind) {
             case WRITE -> writes;
             case READ -> reads;
-            case GROUP_CHANGE -> bytes -> Math.max(others.charge(bytes), groupWrites.charge(0));
+            case CHANGE -> bytes -> Math.max(others.charge(bytes), changes.charge(0));
             case OTHER -> others;
         };
     }

@@ -44,7 +44,7 @@ public final class Checkpointer {
     private static final int MARKS_PER_LEAST_GROWTH = 8;
     private static final int MAX_STEP_BYTES = 128 << 10;
 
-    /** With more than this in it, an entry might have no room for a step that ends in the largest group. */
+    /** A step that doesn't fit behind this much is large enough for the log to give it an entry of its own. */
     private static final int MAX_SHARED_ENTRY_BYTES = 768 << 10;
 
     private static final int OVERDUE_STEP_BYTES = 16 << 10;

@@ -19,6 +19,7 @@ import io.cleave.core.topic.AppendRecord;
 import io.cleave.core.topic.CarrierMarks;
 import io.cleave.core.topic.FedOffset;
 import io.cleave.core.topic.Topic;
+import io.cleave.core.topic.TopicAmendments;
 import io.cleave.core.topic.TopicTransactions;
 import io.cleave.core.transaction.Transactor;
 import io.cleave.core.transaction.TransactorChange;
@@ -150,6 +151,13 @@ public final class Replay {
                 withTopic(record.int64(), topic -> TopicTransactions.applyAbort(topic, record.int64(), position));
             case FED -> withTopic(record.int64(), topic -> FedOffset.read(topic, record));
             case TOPICS -> topics.putAll(record, wanted);
+            case NOTES -> withTopic(record.int64(), topic -> TopicAmendments.applyNotes(topic, record));
+            case AMENDED -> {
+                Topic earlier = topics.get(record.int64());
+                if (earlier != null) {
+                    topics.put(TopicAmendments.readWithProducersOf(earlier, record), header.stamp());
+                }
+            }
             case BLOCK, EXTENTS -> {}
             case GROUP -> {
                 Group group = topics.group(record.int64());

@@ -23,7 +23,7 @@ final class TombstoneSweep {
 
     TombstoneSweep(OwnerState state, TopicMemory memory) {
         this.state = state;
-        shareKept = (memory.tombstonesKept() + 1.0) / (state.topics.tombstones() + 1);
+        shareKept = (memory.tombstonesKept() + 1.0) / (state.tombstonesCounted() + 1);
     }
 
     /** If so, the caller must remove it. */

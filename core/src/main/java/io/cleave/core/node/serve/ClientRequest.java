@@ -14,6 +14,14 @@ import org.jspecify.annotations.Nullable;
  * arriving can't make a later request overtake this one on a topic that isn't.
  */
 abstract class ClientRequest<T, R> {
+    enum Progress {
+        SETTLED,
+        /** For a newer table, or for a range that is arriving. */
+        AWAITS_RANGE,
+        /** No later request may be served before the rest of this one. */
+        AWAITS_LOG
+    }
+
     final long ringVersion;
     final long askedAtNanos;
     private final List<T> items;
@@ -69,11 +77,11 @@ abstract class ClientRequest<T, R> {
         };
     }
 
-    /** Settles what can be settled, and returns false if something is left waiting. */
-    boolean attempt(OwnerState state, boolean mayWait) {
+    /** Settles what can be settled. It looks at the log before each item, since one may write megabytes. */
+    Progress attempt(OwnerState state, boolean mayWait) {
         boolean ringIsStale = ringVersion > state.table().ringVersion();
         if (ringIsStale && mayWait) {
-            return false;
+            return Progress.AWAITS_RANGE;
         }
         boolean settled = true;
         for (int i = 0; i < items.size(); i++) {
@@ -82,6 +90,9 @@ abstract class ClientRequest<T, R> {
                 LocalPartition.Standing standing =
                         local == null ? LocalPartition.Standing.ELSEWHERE : local.standing(ringVersion);
                 if (local != null && standing == LocalPartition.Standing.SERVING) {
+                    if (mayWait && state.log.isBehind()) {
+                        return Progress.AWAITS_LOG;
+                    }
                     serving = i;
                     results.set(i, serve(items.get(i), local));
                     servedAny = true;
@@ -95,7 +106,7 @@ abstract class ClientRequest<T, R> {
         if (settled) {
             answerWhenSafe(state);
         }
-        return settled;
+        return settled ? Progress.SETTLED : Progress.AWAITS_RANGE;
     }
 
     /** Even an answer that stored nothing speaks for the topic's present state, which a deposed owner doesn't know. */

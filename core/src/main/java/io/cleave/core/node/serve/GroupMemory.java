@@ -55,7 +55,7 @@ final class GroupMemory {
     /** The limit is twice that for new groups, so that groups go on working at an heir that has as many of its own. */
     boolean admitsGrowth(String groupId) {
         Use use = useOf(groupId);
-        return use == nobodys || use.heapBytes < groupLimitBytes;
+        return use.heapBytes < (use == nobodys ? 2 * groupLimitBytes : groupLimitBytes);
     }
 
     long subscriptionRoom(String groupId) {

@@ -237,7 +237,7 @@ public final class GroupRequestHandler {
     /** Of a group that doesn't exist. */
     private void keepWhatWasAsked(GroupCoordinator coordinator, Written written) {
         Group tombstone = coordinator.group().tombstone();
-        if (state.topics.item(tombstone.hash()) != null || memory.hasRoomForTombstone(state.topics.tombstones())) {
+        if (state.topics.item(tombstone.hash()) != null || memory.hasRoomForTombstone(state.tombstonesCounted())) {
             written.logged(runtime.delete(coordinator, tombstone), false);
         } else {
             state.tenures.dropUnlogged(
@@ -248,10 +248,15 @@ public final class GroupRequestHandler {
 
     private GroupCoordinator.Room roomFor(String groupId, boolean isNew) {
 
+        boolean inMemory = sweep.hasMemoryFor(groupId, isNew, memory);
         return new GroupCoordinator.Room(
                 !state.log.isOutOfSpace(),
-                sweep.hasMemoryFor(groupId, isNew, memory),
-                sweep.memory().subscriptionRoom(groupId));
+                inMemory,
+                sweep.memory().subscriptionRoom(groupId),
+                inMemory
+                        && (isNew
+                                ? memory.hasRoomForTombstone(state.tombstonesCounted())
+                                : sweep.memory().admitsNew(groupId)));
     }
 
     private final class Rules implements ItemRuntime.Rules<Group, GroupCoordinator> {

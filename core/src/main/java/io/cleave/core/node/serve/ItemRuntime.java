@@ -215,7 +215,8 @@ final class ItemRuntime<I extends RingItem, M> {
         long now = clock.nanos();
         boolean begins = nextToTick == null && now - tickedAtNanos >= TICK_NANOS;
         if (begins) {
-            hasStalled = now - tickedAtNanos > STALL_NANOS || state.log.stalledNanos() > STALL_NANOS;
+            hasStalled = now - tickedAtNanos > STALL_NANOS
+                    || Math.max(state.log.stalledNanos(), waiting.nanosBehindLog(now)) > STALL_NANOS;
             tickedAtNanos = now;
             nextToTick = active.ceiling(Long.MIN_VALUE);
         }

@@ -10,7 +10,6 @@ import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.Topic;
-import io.cleave.core.topic.TopicMemory;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.TopicTransactions;
 import java.time.Duration;
@@ -35,7 +34,7 @@ public final class RequestHandler {
 
     private final OwnerState state;
     private final NodeEnvironment environment;
-    private final TopicMemory memory;
+    private final ProducerMemory memory;
     private final TopicStore store;
     private final AppendLatencies latencies;
     private final HeldRequests waiting;
@@ -48,7 +47,7 @@ public final class RequestHandler {
     public RequestHandler(
             OwnerState state,
             NodeEnvironment environment,
-            TopicMemory memory,
+            ProducerMemory memory,
             HeldRequests waiting,
             TopicStore store,
             AppendLatencies latencies,
@@ -161,7 +160,15 @@ public final class RequestHandler {
     }
 
     public boolean isStalled() {
-        return state.log.stalledNanos() > STALLED_NANOS;
+        return Math.max(
+                        state.log.stalledNanos(),
+                        waiting.nanosBehindLog(environment.clock().nanos()))
+                > STALLED_NANOS;
+    }
+
+    /** Whether work that no request waits for must leave the log alone. */
+    public boolean isLogBusy() {
+        return state.log.isBehind() || isStalled();
     }
 
     void submit(ClientRequest<?, ?> request) {
@@ -227,16 +234,14 @@ public final class RequestHandler {
         if (!isRepeat(instead) && !append.hasKeys() && topic.settings().compacts()) {
             return Appended.without(Outcome.KEY_MISSING);
         }
-        if (instead == null
-                && topic.wouldGainProducer(append)
-                && state.topicHeapBytes() >= memory.producerLimitBytes()) {
+        if (instead == null && topic.wouldGainProducer(append) && !memory.admitsNewcomerTo(topic)) {
             instead = Appended.without(Outcome.TOO_MANY_PRODUCERS);
         }
         if (instead != null) {
             if (instead.outcome() == Outcome.TOO_MANY_PRODUCERS
                     && crowdSearches.searchIfDue(
                             topic.hash(), nowNanos, () -> topic.forgetIdleProducers(nowMillis, nowNanos))) {
-                store.replaceWith(topic);
+                store.storeProducers(topic);
             }
             return instead;
         }
@@ -256,7 +261,10 @@ public final class RequestHandler {
         if (transaction != null && topic.openTransactionOf(transaction.producer()) == null) {
             TopicTransactions.begin(topic, transaction, state.log);
         }
-        return add(append, topic, local);
+        int crowdBefore = topic.crowdHeapBytes();
+        Appended appended = add(append, topic, local);
+        memory.changed(topic, crowdBefore);
+        return appended;
     }
 
     /** For a batch that the topic has been found to take. */

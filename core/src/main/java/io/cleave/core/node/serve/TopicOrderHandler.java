@@ -61,7 +61,7 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
     /** Does what is due, and returns when to be called again. */
     public long step() {
         long now = environment.clock().nanos();
-        boolean more = !handler.isStalled() && lossSweep.step(now);
+        boolean more = !handler.isLogBusy() && lossSweep.step(now);
         return Math.min(more ? now : Long.MAX_VALUE, driver.step());
     }
 
@@ -85,10 +85,12 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
                         }
                         Topic topic = store.find(order.partition());
                         long epoch = local.servingEpoch();
-                        return ordering.order(
+                        long loggedBefore = store.bytesLogged();
+                        TopicResult result = ordering.order(
                                 order,
                                 topic,
                                 () -> topic == null ? performOnMissing(order, epoch) : perform(order, topic, epoch));
+                        return result.afterLogging((int) (store.bytesLogged() - loggedBefore));
                     }
 
                     @Override

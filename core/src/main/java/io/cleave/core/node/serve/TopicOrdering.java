@@ -174,23 +174,25 @@ public final class TopicOrdering {
             return perform.get();
         }
         ChangeRecord record = rule.record();
-        entries.forEach(entry -> record.add(entry, store.maxChanges()));
+        List<Entry> noted = new ArrayList<>(entries);
         if (isMissing) {
-            record.add(record.entryFor(Kind.MISSING), store.maxChanges());
+            noted.add(record.entryFor(Kind.MISSING));
         }
+        int maxEntries = store.maxChangesOf(holder);
+        noted.forEach(entry -> record.add(entry, maxEntries));
         boolean isNewTombstone = state.topics.item(partition.hash()) == null;
         holder.keepChanges(record);
         state.topics.put(holder, state.log.stamp());
-        long writesBefore = store.wholeWrites();
+        long loggedBefore = store.bytesLogged();
         R result = perform.get();
-        if (store.wholeWrites() != writesBefore) {
+        if (store.bytesLogged() != loggedBefore) {
             return result;
         }
         if (isNewTombstone && !store.hasRoomForTombstone()) {
             state.topics.remove(partition.hash());
             state.tenures.dropUnlogged(record, clock.nanos());
         } else {
-            store.storeChanges(holder);
+            store.storeChanges(holder, noted, maxEntries);
         }
         return result;
     }

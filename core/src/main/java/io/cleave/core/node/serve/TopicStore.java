@@ -7,6 +7,7 @@ import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.ordering.Change;
 import io.cleave.core.ordering.ChangeRecord;
+import io.cleave.core.ordering.Entry;
 import io.cleave.core.quota.TopicQuotas;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.RingItem;
@@ -14,8 +15,10 @@ import io.cleave.core.ring.TopicId;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.Topic;
+import io.cleave.core.topic.TopicAmendments;
 import io.cleave.core.topic.TopicMemory;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +38,7 @@ public final class TopicStore {
     private final TopicQuotas quotas;
     private final Runnable cutEntry;
     private final TailNotifier tails;
-    private long wholeWrites;
+    private long bytesLogged;
     private long nextTwinReportNanos = Long.MIN_VALUE;
 
     public TopicStore(
@@ -123,7 +126,7 @@ public final class TopicStore {
         }
         if (topic.isDeleted()) {
             ChangeRecord record = recordAt(topic.hash());
-            record.add(record.entryFor(Change.Kind.ENDED), maxChanges());
+            record.add(record.entryFor(Change.Kind.ENDED), maxChangesOf(topic));
             topic.keepChanges(record);
         }
         writeWhole(topic);
@@ -140,34 +143,61 @@ public final class TopicStore {
     }
 
     boolean hasRoomForTombstone() {
-        return memory.hasRoomForTombstone(state.topics.tombstones());
+        return memory.hasRoomForTombstone(state.tombstonesCounted());
     }
 
-    int maxChanges() {
-        return hasRoomForPromisedPartition() ? ChangeRecord.USUAL_ENTRIES : ChangeRecord.FEW_ENTRIES;
+    int maxChangesOf(Topic holder) {
+        boolean hasRoom = hasRoomForPromisedPartition() && (!holder.isDeleted() || hasRoomForTombstone());
+        return hasRoom ? ChangeRecord.USUAL_ENTRIES : ChangeRecord.FEW_ENTRIES;
     }
 
-    /** For a topic of which only that record has changed. Full disks confirm no change that the record would protect. */
-    void storeChanges(Topic topic) {
-        if (state.log.formatLevel() >= FormatLevel.SECOND && !state.log.isOutOfSpace()) {
+    /** For a topic of which only that record has changed, by these entries. Full disks confirm no change that the record would protect. */
+    void storeChanges(Topic topic, List<Entry> entries, int maxEntries) {
+        if (state.log.formatLevel() < FormatLevel.SECOND || state.log.isOutOfSpace()) {
+            return;
+        }
+        // A tombstone may not be in the log yet.
+        if (topic.isDeleted() || state.log.formatLevel() < FormatLevel.FIFTH) {
             writeWhole(topic);
-            if (state.log.isFull()) {
-                cutEntry.run();
-            }
+        } else {
+            counting(() -> TopicAmendments.writeNotes(topic, entries, maxEntries, state.log));
+        }
+        if (state.log.isFull()) {
+            cutEntry.run();
         }
     }
 
-    long wholeWrites() {
-        return wholeWrites;
+    /** The sum of all that it has put into the log. */
+    long bytesLogged() {
+        return bytesLogged;
     }
 
-    /** A new life takes over the record of changes from its tombstone. */
+    /** Its producers must be as the log has them. A new life takes over the record of changes from its tombstone. */
     void writeWhole(Topic topic) {
         Topic earlier = topic.hasChanges() ? null : state.topics.get(topic.hash());
         if (earlier != null && earlier.hasChanges()) {
             topic.keepChanges(recordAt(topic.hash()));
         }
-        wholeWrites++;
+        if (TopicAmendments.mayOmitProducers(topic, state.log)) {
+            counting(() -> TopicAmendments.writeWithoutProducers(topic, state.log));
+        } else {
+            counting(() -> writeWithProducers(topic));
+        }
+    }
+
+    /** For a topic whose producers have changed other than by an append. {@link #replaceWith} may leave them out. */
+    void storeProducers(Topic topic) {
+        counting(() -> writeWithProducers(topic));
+        restamp(topic);
+    }
+
+    private void counting(Runnable write) {
+        long before = state.log.bytesAdded();
+        write.run();
+        bytesLogged += state.log.bytesAdded() - before;
+    }
+
+    private void writeWithProducers(Topic topic) {
         ItemCodec.write(topic, state.log.stamp(), state.log.formatLevel(), state.log.begin(RecordKind.TOPICS));
         state.log.end();
     }

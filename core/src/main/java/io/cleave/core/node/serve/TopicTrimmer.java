@@ -51,7 +51,10 @@ public final class TopicTrimmer {
             TopicStateResult serve(RecordDeletion deletion, LocalPartition local) {
                 Topic found = store.find(deletion.partition());
                 Topic topic = found == null || found.partitioning().deleting() ? null : found;
-                return ordering.trim(deletion, topic, () -> apply(deletion, topic));
+                long loggedBefore = store.bytesLogged();
+                TopicStateResult result = ordering.trim(deletion, topic, () -> apply(deletion, topic));
+                return new TopicStateResult(
+                        result.outcome(), result.view(), (int) (store.bytesLogged() - loggedBefore));
             }
 
             @Override

@@ -9,6 +9,7 @@ import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.Topic;
+import io.cleave.core.topic.TopicMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +88,11 @@ public final class OwnerState {
             }
         }
         return bytes;
+    }
+
+    /** See {@link TopicMemory#tombstonesCounted}. */
+    public long tombstonesCounted() {
+        return TopicMemory.tombstonesCounted(topics.tombstones(), topics.tombstoneBytes());
     }
 
     public void follow(Table newer, long nowNanos) {

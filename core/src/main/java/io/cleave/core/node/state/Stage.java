@@ -44,8 +44,21 @@ public final class Stage {
     public void add(byte[] encodedTopics) {
         topics.putAll(new ByteReader(encodedTopics));
         log.raiseFormatLevel(topics.formatLevel());
-        log.begin(RecordKind.STAGED).varint(partition).raw(encodedTopics, 0, encodedTopics.length);
-        log.end();
+        if (encodedTopics.length < OwnLog.MAX_RECORD_BYTES) {
+            log.begin(RecordKind.STAGED).varint(partition).raw(encodedTopics, 0, encodedTopics.length);
+            log.end();
+            return;
+        }
+        // A source of an earlier build doesn't keep its groups within the size of a record.
+        for (ByteReader in = new ByteReader(encodedTopics); in.remaining() > 0; ) {
+            ItemCodec.Stored next = ItemCodec.read(in);
+            ItemCodec.write(
+                    next.item(),
+                    next.stamp(),
+                    log.formatLevel(),
+                    log.begin(RecordKind.STAGED).varint(partition));
+            log.end();
+        }
     }
 
     /** Some of its items have come from where their records of changes had been whole for only so long. */

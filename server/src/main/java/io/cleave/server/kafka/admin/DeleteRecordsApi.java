@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -26,14 +27,23 @@ record DeleteRecordsApi(Broker broker, LogReader logs) {
 
     void handle(KafkaRequest request, Executor thread) {
         RecordDeletions deletions = new RecordDeletions(request);
-        CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
+        CompletableFuture<Long> done = CompletableFuture.completedFuture(0L);
         for (List<RecordDeletions.Item> some : Lists.partition(deletions.items(), PARTITIONS_PER_STEP)) {
-            done = done.thenCompose(earlier -> delete(request, some, thread));
+            done = done.thenCompose(debtNanos -> after(debtNanos, thread))
+                    .thenCompose(paid -> delete(request, some, thread));
         }
         var unused = done.whenComplete((all, failure) -> thread.execute(() -> request.answer(deletions.response())));
     }
 
-    private CompletableFuture<Void> delete(KafkaRequest request, List<RecordDeletions.Item> items, Executor thread) {
+    private static CompletableFuture<Void> after(long nanos, Executor thread) {
+        return nanos <= 0
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.runAsync(
+                        () -> {}, CompletableFuture.delayedExecutor(nanos, TimeUnit.NANOSECONDS, thread));
+    }
+
+    /** Gives the nanoseconds until its token has paid for what this step has written. */
+    private CompletableFuture<Long> delete(KafkaRequest request, List<RecordDeletions.Item> items, Executor thread) {
         CompletableFuture<List<TopicStateResult>> stored = new CompletableFuture<>();
         Attempt attempt = request.lateness().attempt();
         List<RecordDeletion> deletions =
@@ -52,9 +62,15 @@ record DeleteRecordsApi(Broker broker, LogReader logs) {
                 .exceptionally(request::fail);
         return stored.thenComposeAsync(
                 results -> CompletableFuture.allOf(IntStream.range(0, results.size())
-                        .mapToObj(i -> answer(request, items.get(i), results.get(i)))
-                        .toArray(CompletableFuture[]::new)),
+                                .mapToObj(i -> answer(request, items.get(i), results.get(i)))
+                                .toArray(CompletableFuture[]::new))
+                        .thenApply(answered -> charge(request, results)),
                 thread);
+    }
+
+    private static long charge(KafkaRequest request, List<TopicStateResult> results) {
+        int bytes = results.stream().mapToInt(TopicStateResult::loggedBytes).sum();
+        return bytes == 0 ? 0 : request.access().principal().chargeLogged(bytes);
     }
 
     private CompletableFuture<?> answer(KafkaRequest request, RecordDeletions.Item item, TopicStateResult result) {

@@ -34,6 +34,10 @@ final class Inquiry {
         return mayResend && System.nanoTime() - progressAtNanos >= silenceNanos;
     }
 
+    void logged(int bytes) {
+        requester.logged(bytes);
+    }
+
     void wasLate() {
         requester.wasLate();
     }

@@ -186,6 +186,9 @@ final class OwnerQuestions {
             long now = System.nanoTime();
             for (int i = 0; i < results.size(); i++) {
                 asker.items().get(i).result = results.get(i).receivedAt(now);
+                if (results.get(i).loggedBytes() > 0) {
+                    asker.inquiry().logged(results.get(i).loggedBytes());
+                }
             }
             if (results.stream().anyMatch(result -> result.outcome() == Outcome.LATE)) {
                 asker.inquiry().wasLate();

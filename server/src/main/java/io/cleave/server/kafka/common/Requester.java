@@ -25,6 +25,11 @@ public interface Requester {
             }
 
             @Override
+            public void logged(int bytes) {
+                request.access().principal().chargeLogged(bytes);
+            }
+
+            @Override
             public void wasLate() {
                 request.lateness().dropConnection("its client may have given it up, and it would undo a later change");
             }
@@ -38,6 +43,9 @@ public interface Requester {
     default @Nullable Asker asking(Change.Kind purpose) {
         return null;
     }
+
+    /** Its orders have put so much into an owner's log. */
+    default void logged(int bytes) {}
 
     /** An owner has refused one of its orders as late. A client that does still want it must use a new connection. */
     default void wasLate() {}

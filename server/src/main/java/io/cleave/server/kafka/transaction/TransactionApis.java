@@ -152,7 +152,7 @@ public final class TransactionApis {
                 request.lateness().senderRing(),
                 question,
                 request.lateness().attempt(),
-                request.access().principal()::chargeGroupWrite,
+                request.access().principal()::chargeLogged,
                 answer -> request.onIoThread(() -> {
                     if (answer.error() == TransactionError.LATE) {
                         request.closeAfterAnswer();

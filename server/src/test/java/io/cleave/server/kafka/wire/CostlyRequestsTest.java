@@ -202,7 +202,7 @@ class CostlyRequestsTest implements GroupBroker {
     void aChangeThatWritesBeyondTheWriteRateHoldsUpFurtherChangesAlsoOnNewConnections(ApiMessage change) {
         WriteLimiter limiter = new WriteLimiter("a");
         limiter.setQuota(1000, 0);
-        throttles = new Throttles(bytes -> 0, bytes -> 0, bytes -> 0, bytes -> limiter.chargeGroups(bytes, 0));
+        throttles = new Throttles(bytes -> 0, bytes -> 0, bytes -> 0, bytes -> limiter.chargeChanges(bytes, 0));
         bytesWrittenByEach = 10 << 20;
         send(connect("a"), change);
         assertThat(answerAll()).isPositive();
@@ -247,7 +247,7 @@ class CostlyRequestsTest implements GroupBroker {
     private EmbeddedChannel commitBeyondTheWriteRate() {
         WriteLimiter limiter = new WriteLimiter("a");
         limiter.setQuota(1000, 0);
-        throttles = new Throttles(bytes -> 0, bytes -> 0, bytes -> 0, bytes -> limiter.chargeGroups(bytes, 0));
+        throttles = new Throttles(bytes -> 0, bytes -> 0, bytes -> 0, bytes -> limiter.chargeChanges(bytes, 0));
         bytesWrittenByEach = 10 << 20;
         EmbeddedChannel member = connect("a");
         send(member, new OffsetCommitRequestData().setGroupId("g"));

@@ -1,5 +1,7 @@
 package io.cleave.server.log.builtin.wire;
 
+import io.cleave.core.log.Logs;
+
 /** Besides a log's own entry numbers, a bookie is asked about ids that no log will ever reach. */
 public final class EntryIds {
     /** BookKeeper's name for the newest entry that a bookie has of a ledger. */
@@ -9,8 +11,8 @@ public final class EntryIds {
     private static final long RECORD = 1L << 62;
     private static final long FIRST_MISSING = 1L << 61;
 
-    /** Leaves room for headers in the 4 MiB that a position can name. */
-    public static final int MAX_ENTRY_BYTES = (1 << POSITION_BITS) - 4096;
+    /** With its headers it stays within what {@link #POSITION_BITS} can name. */
+    public static final int MAX_ENTRY_BYTES = Logs.MAX_ENTRY_BYTES;
 
     /** No log reaches this. */
     public static final long HIGHEST_ENTRY = FIRST_MISSING - 1;

@@ -1,0 +1,104 @@
+package io.cleave.core.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Appended;
+import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.TopicMemory;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Crowds of producers take neither another tenant's room nor the reserve for failovers. */
+class ProducerMemoryTest {
+    private static final ClusterShape SMALL =
+            ClusterShape.plain().withLimits(ClusterShape.plain().limits().withMemory(TopicMemory.withLimit(200_000)));
+
+    /** Three times what the limit has room for. */
+    private static final int FLOOD = 4700;
+
+    @Test
+    void aTenantsProducersLeaveRoomForAnothersTopicsProducersAndHeirs() {
+        Scenario.idle(SMALL, s -> {
+            GroupMemoryTest.addTenants(s);
+            for (NodeHost node : s.cluster.nodes) {
+                assertThat(start(s, topicAt(s, node, "a."), 0, FLOOD))
+                        .containsOnly(Outcome.OK, Outcome.TOO_MANY_PRODUCERS);
+            }
+            String others = topicAt(s, s.cluster.nodes.get(0), "b.");
+
+            assertThat(start(s, others, 0, 100)).containsOnly(Outcome.OK);
+            loseOwnerOf(s, others);
+            assertThat(start(s, others, 100, 10)).containsOnly(Outcome.OK);
+        });
+    }
+
+    @Test
+    void withoutTenantsTheyLeaveTheReserveAndAFullHeirStillTakesWritersThatRestart() {
+        Scenario.idle(SMALL, s -> {
+            String topic = topicAt(s, s.cluster.nodes.get(0), "any");
+            s.cluster.nodes.forEach(node -> start(s, topicAt(s, node, "any"), 0, node.id() == 0 ? 1000 : FLOOD));
+
+            loseOwnerOf(s, topic);
+
+            assertThat(start(s, topic, FLOOD, 100)).containsOnly(Outcome.OK);
+        });
+    }
+
+    @Test
+    void onlyATenantThatLacksRoomHasIdleProducersForgottenEarlyAndNeverWithinTenMinutes() {
+        Scenario.idle(0, null, SMALL, s -> {
+            NodeHost node = GroupMemoryTest.addTenants(s);
+            String careless = topicAt(s, node, "a.");
+            String others = topicAt(s, node, "b.");
+            start(s, others, 0, 100);
+            start(s, careless, 0, FLOOD);
+
+            s.world.runFor(Append.SURELY_REMEMBERED.toNanos());
+            assertThat(repeatSecondBatch(s, careless).offset()).isEqualTo(1);
+            assertThat(start(s, careless, FLOOD, 1)).containsOnly(Outcome.TOO_MANY_PRODUCERS);
+            s.world.runFor(Duration.ofMinutes(2).toNanos());
+
+            assertThat(start(s, careless, FLOOD, 100)).containsOnly(Outcome.OK);
+            assertThat(repeatSecondBatch(s, others).offset()).isEqualTo(1);
+        });
+    }
+
+    private static void loseOwnerOf(Scenario s, String topic) {
+        NodeHost owner = s.ownerOf(topic);
+        s.world.runFor(2 * World.SECOND);
+        owner.crash();
+        s.await(
+                "the topic has an heir",
+                () -> !s.ownerOf(topic).equals(owner) && s.partitionOf(topic).isSettled());
+        s.world.runFor(World.SECOND);
+    }
+
+    private static List<Outcome> start(Scenario s, String topic, int firstProducer, int producers) {
+        List<Append> batches = IntStream.range(firstProducer, firstProducer + producers)
+                .mapToObj(producer -> firstBatch(topic, producer))
+                .toList();
+        return s.appendAll(s.ownerOf(topic), batches).stream()
+                .map(Appended::outcome)
+                .toList();
+    }
+
+    private static Appended repeatSecondBatch(Scenario s, String topic) {
+        return s.appendAll(s.ownerOf(topic), List.of(firstBatch(topic, 1))).get(0);
+    }
+
+    /** Its epoch tells it from a forgotten producer's. */
+    private static Append firstBatch(String topic, int producer) {
+        return new Batch(0, topic, producer, 1, 0, 1, 0).attempt(0);
+    }
+
+    private static String topicAt(Scenario s, NodeHost node, String prefix) {
+        return IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> prefix + i)
+                .filter(topic -> s.ownerOf(topic).equals(node))
+                .findFirst()
+                .orElseThrow();
+    }
+}
