@@ -4,27 +4,33 @@ import io.cleave.core.protocol.Quotas;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One token's write rate at one node. Its appends get what its changes to groups and topics leave. Those wait only for their own writes, or a
- * backlog of appends would make its consumers miss their heartbeats. Thread-safe.
+ * One token's write rate at one node. Its appends get what its groups and its changes to topics leave. The groups wait only for their own writes, or a
+ * backlog of the others would make its consumers miss their heartbeats. Thread-safe.
  */
 public final class WriteLimiter {
     /** More than a group can hold, so that one rebalance never waits, however low the rate. */
-    static final long CHANGES_BURST_BYTES = 4 << 20;
+    static final long GROUPS_BURST_BYTES = 4 << 20;
+
+    /** Enough to create some 20,000 topics. */
+    private static final long TOPICS_BURST_BYTES = 4 << 20;
 
     private final RateLimiter all;
-    private final RateLimiter changes;
+    private final RateLimiter groups;
+    private final RateLimiter topics;
 
     public WriteLimiter(String token) {
         all = new RateLimiter(token, false);
-        changes = new RateLimiter(token, false, CHANGES_BURST_BYTES);
+        groups = new RateLimiter(token, false, GROUPS_BURST_BYTES);
+        topics = new RateLimiter(token, false, TOPICS_BURST_BYTES);
     }
 
     public void setQuota(long quota, long nowNanos) {
         all.setQuota(quota, nowNanos);
-        changes.setQuota(quota, nowNanos);
+        groups.setQuota(quota, nowNanos);
+        topics.setQuota(quota, nowNanos);
     }
 
-    /** Appends can make a share small, so the changes keep the whole quota at each node. */
+    /** Appends can make a share small, so the other two keep the whole quota at each node. */
     public void setShare(long share, long nowNanos) {
         all.setShare(share, nowNanos);
     }
@@ -35,12 +41,21 @@ public final class WriteLimiter {
     }
 
     /** Returns the nanoseconds to wait. */
-    public long chargeChanges(long bytes, long nowNanos) {
+    public long chargeGroups(long bytes, long nowNanos) {
+        return chargeBesideAppends(groups, bytes, nowNanos);
+    }
+
+    /** For creating, editing, trimming and deleting them. Returns the nanoseconds to wait. */
+    public long chargeTopics(long bytes, long nowNanos) {
+        return chargeBesideAppends(topics, bytes, nowNanos);
+    }
+
+    private long chargeBesideAppends(RateLimiter own, long bytes, long nowNanos) {
         if (bytes > 0) {
             // They may exceed this node's share, so the lease holder takes them from every node's appends.
             all.countWithoutCharging(bytes, nowNanos);
         }
-        return changes.charge(bytes, nowNanos);
+        return own.charge(bytes, nowNanos);
     }
 
     /** As in {@link RateLimiter#report}. */

@@ -20,8 +20,16 @@ class WriteLimiterTest {
     }
 
     @Test
+    void changesToTopicsWaitForTheirOwnWritesAndHoldUpNoGroup() {
+        limiter.setQuota(RATE, 0);
+
+        assertThat(limiter.chargeTopics(100 * RATE, 0)).isGreaterThan(90 * SECOND);
+        assertThat(limiter.chargeGroups(RATE, 0)).isZero();
+    }
+
+    @Test
     void whatGroupsWriteIsReported() {
-        assertThat(limiter.chargeChanges(3 * RATE, 0)).isZero();
+        assertThat(limiter.chargeGroups(3 * RATE, 0)).isZero();
 
         assertThat(limiter.report(0)).isEqualTo(new Quotas.RateUsage("tenant", false, 3 * RATE, false));
     }
@@ -41,7 +49,7 @@ class WriteLimiterTest {
         long[] appended = new long[nodes.size()];
 
         for (long now = 0; now < 200 * SECOND; now += SECOND / 100) {
-            limiter.chargeChanges(RATE * 6 / 10 / 100, now);
+            limiter.chargeGroups(RATE * 6 / 10 / 100, now);
             for (int id = 0; id < nodes.size(); id++) {
                 WriteLimiter node = nodes.get(id);
                 while (node.chargeAppends(0, now) == 0) {
@@ -63,11 +71,11 @@ class WriteLimiterTest {
     @Test
     void groupsWaitForTheirOwnWritesAtTheWholeRateAndNotForAppends() {
         limiter.chargeAppends(1000 * RATE, 0);
-        assertThat(limiter.chargeChanges(WriteLimiter.CHANGES_BURST_BYTES + RATE, 0))
+        assertThat(limiter.chargeGroups(WriteLimiter.GROUPS_BURST_BYTES + RATE, 0))
                 .isZero();
 
         limiter.setShare(RATE / 2, 0);
 
-        assertThat(limiter.chargeChanges(RATE, 0)).isEqualTo(SECOND);
+        assertThat(limiter.chargeGroups(RATE, 0)).isEqualTo(SECOND);
     }
 }

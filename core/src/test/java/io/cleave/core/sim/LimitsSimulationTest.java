@@ -98,12 +98,13 @@ class LimitsSimulationTest {
                     this::checkpointAmongLargestBatches,
                     this::split,
                     () -> stock.failOver(GroupIds.hash(GROUP)),
-                    () -> stock.failOver(TopicNames.hash(TOPIC)),
-                    stock::restartEverything));
+                    () -> stock.failOver(TopicNames.hash(TOPIC))));
             while (!events.isEmpty()) {
                 events.remove(s.world.random.nextInt(events.size())).run();
                 checkWhatWasStored();
             }
+            stock.restartEverything();
+            checkWhatWasStored();
         }
 
         /** With ever smaller commits, until not even one more offset fits. */

@@ -147,7 +147,8 @@ public final class NodeAuthenticator implements Authenticator, AutoCloseable {
                 bytes -> account.writes().chargeAppends(bytes, System.nanoTime()),
                 throttleOf(account.reads()),
                 throttleOf(account.others()),
-                bytes -> account.writes().chargeChanges(bytes, System.nanoTime()));
+                bytes -> account.writes().chargeGroups(bytes, System.nanoTime()),
+                bytes -> account.writes().chargeTopics(bytes, System.nanoTime()));
         account.principal().setThrottles(quota.limitsBytes() ? throttles : null);
     }
 

@@ -65,10 +65,18 @@ public final class Principal {
         }
     }
 
-    /** For what a change to a group or a topic has put into the log. Returns the nanoseconds until the next may begin. */
-    public long chargeLogged(int bytes) {
+    /** For what a request about a group has put into the log. */
+    public void chargeGroupWrite(int bytes) {
         Throttles current = throttles;
-        return current == null ? 0 : current.changes().charge(bytes);
+        if (current != null) {
+            current.groupWrites().charge(bytes);
+        }
+    }
+
+    /** For what a change to a topic has put into a log. Returns the nanoseconds until that is paid for. */
+    public long chargeTopicWrite(int bytes) {
+        Throttles current = throttles;
+        return current == null ? 0 : current.topicWrites().charge(bytes);
     }
 
     /** A token with a scope or a quota on bytes must leave as many connections free as it has, so it can't lock others out. */

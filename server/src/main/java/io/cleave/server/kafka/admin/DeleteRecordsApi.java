@@ -70,7 +70,7 @@ record DeleteRecordsApi(Broker broker, LogReader logs) {
 
     private static long charge(KafkaRequest request, List<TopicStateResult> results) {
         int bytes = results.stream().mapToInt(TopicStateResult::loggedBytes).sum();
-        return bytes == 0 ? 0 : request.access().principal().chargeLogged(bytes);
+        return bytes == 0 ? 0 : request.access().principal().chargeTopicWrite(bytes);
     }
 
     private CompletableFuture<?> answer(KafkaRequest request, RecordDeletions.Item item, TopicStateResult result) {

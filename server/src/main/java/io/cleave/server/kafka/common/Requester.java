@@ -26,7 +26,7 @@ public interface Requester {
 
             @Override
             public void logged(int bytes) {
-                request.access().principal().chargeLogged(bytes);
+                request.access().principal().chargeTopicWrite(bytes);
             }
 
             @Override

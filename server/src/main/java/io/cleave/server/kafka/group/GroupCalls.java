@@ -110,7 +110,7 @@ record GroupCalls(GroupBroker broker, RelayedChanges relayed, Executor thread) {
     private <R> void coordinate(
             KafkaRequest request, GroupRequest<R> question, Supplier<ClientsChange<R>> asChange, Consumer<R> answer) {
         boolean onlyLooks = question instanceof GroupRequest.Describe || question instanceof GroupRequest.FetchOffsets;
-        IntConsumer written = request.access().principal()::chargeLogged;
+        IntConsumer written = request.access().principal()::chargeGroupWrite;
         if (!request.access().may(onlyLooks ? Permission.DESCRIBE_GROUP : Permission.USE_GROUP, question.groupId())) {
             answer.accept(question.failure(GroupError.GROUP_AUTHORIZATION_FAILED));
         } else if (!request.api().ordering().takesClaim() || isOwnLeave(question)) {

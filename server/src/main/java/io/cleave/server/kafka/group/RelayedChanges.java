@@ -60,7 +60,7 @@ final class RelayedChanges {
                         request.lateness().dropConnection("the group's owner didn't answer its change");
                         return refusal;
                     }
-                    request.access().principal().chargeLogged(last.get().writtenBytes());
+                    request.access().principal().chargeGroupWrite(last.get().writtenBytes());
                     return last.filter(answer -> !answer.late())
                             .map(answer -> ChangeRelay.resultOf(change.request(), answer));
                 });

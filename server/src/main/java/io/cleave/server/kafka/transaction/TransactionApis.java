@@ -152,7 +152,7 @@ public final class TransactionApis {
                 request.lateness().senderRing(),
                 question,
                 request.lateness().attempt(),
-                request.access().principal()::chargeLogged,
+                request.access().principal()::chargeGroupWrite,
                 answer -> request.onIoThread(() -> {
                     if (answer.error() == TransactionError.LATE) {
                         request.closeAfterAnswer();

@@ -202,7 +202,8 @@ class CostlyRequestsTest implements GroupBroker {
     void aChangeThatWritesBeyondTheWriteRateHoldsUpFurtherChangesAlsoOnNewConnections(ApiMessage change) {
         WriteLimiter limiter = new WriteLimiter("a");
         limiter.setQuota(1000, 0);
-        throttles = new Throttles(bytes -> 0, bytes -> 0, bytes -> 0, bytes -> limiter.chargeChanges(bytes, 0));
+        throttles =
+                new Throttles(bytes -> 0, bytes -> 0, bytes -> 0, bytes -> limiter.chargeGroups(bytes, 0), bytes -> 0);
         bytesWrittenByEach = 10 << 20;
         send(connect("a"), change);
         assertThat(answerAll()).isPositive();
@@ -247,7 +248,8 @@ class CostlyRequestsTest implements GroupBroker {
     private EmbeddedChannel commitBeyondTheWriteRate() {
         WriteLimiter limiter = new WriteLimiter("a");
         limiter.setQuota(1000, 0);
-        throttles = new Throttles(bytes -> 0, bytes -> 0, bytes -> 0, bytes -> limiter.chargeChanges(bytes, 0));
+        throttles =
+                new Throttles(bytes -> 0, bytes -> 0, bytes -> 0, bytes -> limiter.chargeGroups(bytes, 0), bytes -> 0);
         bytesWrittenByEach = 10 << 20;
         EmbeddedChannel member = connect("a");
         send(member, new OffsetCommitRequestData().setGroupId("g"));
@@ -381,7 +383,7 @@ class CostlyRequestsTest implements GroupBroker {
         return channel;
     }
 
-    private static void send(EmbeddedChannel channel, ApiMessage request) {
+    static void send(EmbeddedChannel channel, ApiMessage request) {
         short version = (short) Math.min(VERSION, request.highestSupportedVersion());
         RequestHeader header = new RequestHeader(ApiKeys.forId(request.apiKey()), version, "test", 0);
         ByteBuffer body = RequestUtils.serialize(header.data(), header.headerVersion(), request, version);

@@ -53,6 +53,7 @@ import io.cleave.server.kafka.topic.TopicAuthorizer;
 import io.cleave.server.kafka.topic.TopicCreator;
 import io.cleave.server.listing.TopicLister;
 import io.cleave.server.process.PauseDetector;
+import io.cleave.server.security.Principal;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
@@ -76,6 +77,7 @@ final class LoneNode implements ConnectionHandler, Clock {
 
     final MemoryPools budgets = MemoryPools.of(Limits.SMALL);
     final EmbeddedChannel channel = new EmbeddedChannel();
+    final Principal principal = Principal.anonymous(event -> {});
     final List<KafkaRequest> started = new ArrayList<>();
 
     /** Takes the place of the real one. */
@@ -136,7 +138,7 @@ final class LoneNode implements ConnectionHandler, Clock {
         controller = new Controller(0, node, directory, () -> TABLE, thread);
         caller = controller.newCaller();
         node.manage(List.of(TopicOrder.of(TopicAction.CREATE, PartitionRef.named("t"))), outcomes -> {});
-        channel.pipeline().addLast(new Connection(channel, Limits.SMALL, budgets, this));
+        channel.pipeline().addLast(new Connection(channel, Limits.SMALL, budgets, this, principal));
     }
 
     /** Lists and relayed heartbeats still need a real node. */
