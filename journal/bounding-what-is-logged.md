@@ -31,3 +31,5 @@ A run of other items before it takes 256 KiB, and 64 KiB stay free for the small
 
 A queue that all share is tolerable only if small requests write little. So from level 5 on a note takes about 60 bytes, and a real change leaves out the producers if the topic has 32 or more.
 One record for all kinds of change was preferred to one for each, since a field that is added later is then stored without further work.
+
+At first every write of such a topic left its producers out, unless the caller said otherwise. Any new code that changed a producer would then have lost that at a failover, and only in crowded topics. So a caller has to ask for it.

@@ -39,4 +39,4 @@ from the store four times a second, only to refuse that too.
 
 ## Limits
 
-An older version drops a passed question, so during an upgrade an asker may have to ask again a second later. The 16,384 messages that may wait for the I/O thread are bounded by their number and not by their size.
+An older version drops a passed question, so during an upgrade an asker may have to ask again a second later. The messages that wait for the I/O thread have [a bound of their own](bugs/queued-messages-unbounded.md).

@@ -12,7 +12,7 @@ public final class WriteLimiter {
     static final long GROUPS_BURST_BYTES = 4 << 20;
 
     /** Enough to create some 20,000 topics. */
-    private static final long TOPICS_BURST_BYTES = 4 << 20;
+    static final long TOPICS_BURST_BYTES = 4 << 20;
 
     private final RateLimiter all;
     private final RateLimiter groups;

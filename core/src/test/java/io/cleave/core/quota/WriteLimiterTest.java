@@ -23,7 +23,8 @@ class WriteLimiterTest {
     void changesToTopicsWaitForTheirOwnWritesAndHoldUpNoGroup() {
         limiter.setQuota(RATE, 0);
 
-        assertThat(limiter.chargeTopics(100 * RATE, 0)).isGreaterThan(90 * SECOND);
+        assertThat(limiter.chargeTopics(WriteLimiter.TOPICS_BURST_BYTES + RATE, 0))
+                .isEqualTo(SECOND);
         assertThat(limiter.chargeGroups(RATE, 0)).isZero();
     }
 

@@ -19,7 +19,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -34,8 +33,6 @@ import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -106,23 +103,6 @@ class KafkaFaultsIT {
             assertThat(wire.produce(batch).baseOffset()).isZero();
 
             await().atMost(Stock.TIMEOUT).until(() -> wire.produce(batch).baseOffset() == 1);
-        }
-    }
-
-    /** As in {@code ManyHeadersTest}. */
-    @Test
-    @Order(1)
-    void aSmallBatchWithMillionsOfHeadersIsStoredAndServed() throws Exception {
-        Header[] headers = new Header[8_000_000];
-        Arrays.fill(headers, new RecordHeader("", new byte[0]));
-        var record = new SimpleRecord(System.currentTimeMillis(), null, new byte[1], headers);
-        MemoryRecords batch = MemoryRecords.withRecords(Compression.gzip().build(), record);
-        try (TopicWire wire = create("headers", 1)) {
-            assertThat(wire.produce(batch).errorCode()).isZero();
-
-            assertThat(wire.fetch(0).sizeInBytes())
-                    .isEqualTo(batch.sizeInBytes())
-                    .isLessThan(20_000);
         }
     }
 

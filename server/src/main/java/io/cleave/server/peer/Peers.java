@@ -32,7 +32,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -43,7 +42,6 @@ import java.util.function.Predicate;
  * messages one way, and is dropped when idle or dead. Nothing is ever resent: the state machines repeat themselves.
  */
 public final class Peers implements Network, AutoCloseable {
-    private static final int MAX_QUEUED_SENDS = 16_384;
 
     /** The sender hangs up first, so that no message is sent into a connection that the other end is closing. */
     private static final Duration SENDER_IDLE = Duration.ofSeconds(60);
@@ -56,7 +54,7 @@ public final class Peers implements Network, AutoCloseable {
     private final EventLoopGroup thread = Sockets.threads("peers", 1);
     private final HostNames names;
     private final Bootstrap dialer;
-    private final Semaphore room = new Semaphore(MAX_QUEUED_SENDS);
+    private final SendQueueLimit room = new SendQueueLimit();
     private final List<BiConsumer<Address, Message>> handlers = new CopyOnWriteArrayList<>();
     private final Map<Address, Link> links = new HashMap<>();
     private final PendingChannels pending = new PendingChannels(Handshake.MAX_PENDING);
@@ -192,12 +190,13 @@ public final class Peers implements Network, AutoCloseable {
 
     @Override
     public void send(Address to, Message message) {
-        if (!room.tryAcquire()) {
+        long weight = SendQueueLimit.weightOf(message);
+        if (!room.admit(weight)) {
             return;
         }
         try {
             thread.execute(() -> {
-                room.release();
+                room.release(weight);
                 if (to.equals(self)) {
                     deliver(self, message);
                 } else {
@@ -205,7 +204,7 @@ public final class Peers implements Network, AutoCloseable {
                 }
             });
         } catch (RejectedExecutionException closed) {
-            room.release();
+            room.release(weight);
         }
     }
 

@@ -86,6 +86,27 @@ class PeersTest {
     }
 
     @Test
+    void largeMessagesDoNotPileUpForABusyThreadAndSmallOnesStillPass() throws IOException {
+        Peers peers = start("ours");
+        Message large = new Handover.Chunk(1, 2, 3, 4, new byte[4 << 20]);
+        Message small = new Gossip.Behind(1);
+        CompletableFuture<Void> free = new CompletableFuture<>();
+        peers.on(Gossip.Behind.class, (from, message) -> free.join());
+
+        peers.send(peers.self(), new Gossip.Behind(0));
+        for (int i = 0; i < 1000; i++) {
+            peers.send(peers.self(), large);
+        }
+        peers.send(peers.self(), small);
+        free.complete(null);
+
+        await().until(() -> received.contains(small));
+        assertThat(received.size()).isEqualTo(16 + 2);
+        peers.send(peers.self(), large);
+        await().until(() -> received.size() == 16 + 3);
+    }
+
+    @Test
     void peersThatDoNotReadKeepNoLargeMessageFromOneThatDoes() throws IOException {
         Peers sender = start("ours");
         Peers reader = start("ours");

@@ -171,7 +171,7 @@ public final class ProducerMemory {
             }
             return ++work[0] < TOPICS_PER_STEP;
         });
-        thinned.forEach(store::storeProducers);
+        thinned.forEach(store::replaceWith);
         nextHash = through + 1;
         if (through == Long.MAX_VALUE) {
             count = counting;

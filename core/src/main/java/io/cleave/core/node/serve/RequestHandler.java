@@ -241,7 +241,7 @@ public final class RequestHandler {
             if (instead.outcome() == Outcome.TOO_MANY_PRODUCERS
                     && crowdSearches.searchIfDue(
                             topic.hash(), nowNanos, () -> topic.forgetIdleProducers(nowMillis, nowNanos))) {
-                store.storeProducers(topic);
+                store.replaceWith(topic);
             }
             return instead;
         }

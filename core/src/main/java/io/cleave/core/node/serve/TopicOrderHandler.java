@@ -187,7 +187,7 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
     private void record(Topic topic, TopicSettings settings) {
         store.keeping.configure(topic, settings);
         topic.repartition(topic.partitioning().copyingSettings(settings.version()));
-        store.replaceWith(topic);
+        store.amend(topic);
         if (topic.isChanging()) {
             driver.wake();
         }
@@ -230,7 +230,7 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
     private void repartition(Topic topic, Partitioning changed) {
         if (!changed.equals(topic.partitioning())) {
             topic.repartition(changed);
-            store.replaceWith(topic);
+            store.amend(topic);
             driver.wake();
         }
     }
@@ -327,7 +327,7 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
     public void store(Topic changed) {
         // The driver tries again in its next round.
         if (!changed.isDeleted() || !state.unfed.owes(Objects.requireNonNull(state.topics.get(changed.hash())))) {
-            store.replaceWith(changed);
+            store.amend(changed);
         }
     }
 }

@@ -172,34 +172,32 @@ public final class TopicStore {
         return bytesLogged;
     }
 
-    /** Its producers must be as the log has them. A new life takes over the record of changes from its tombstone. */
+    /** A new life takes over the record of changes from its tombstone. */
     void writeWhole(Topic topic) {
         Topic earlier = topic.hasChanges() ? null : state.topics.get(topic.hash());
         if (earlier != null && earlier.hasChanges()) {
             topic.keepChanges(recordAt(topic.hash()));
         }
-        if (TopicAmendments.mayOmitProducers(topic, state.log)) {
-            counting(() -> TopicAmendments.writeWithoutProducers(topic, state.log));
-        } else {
-            counting(() -> writeWithProducers(topic));
-        }
+        counting(() -> {
+            ItemCodec.write(topic, state.log.stamp(), state.log.formatLevel(), state.log.begin(RecordKind.TOPICS));
+            state.log.end();
+        });
     }
 
-    /** For a topic whose producers have changed other than by an append. {@link #replaceWith} may leave them out. */
-    void storeProducers(Topic topic) {
-        counting(() -> writeWithProducers(topic));
-        restamp(topic);
+    /** As {@link #replaceWith}, for a topic whose producers haven't changed, so that they needn't be written again. */
+    void amend(Topic topic) {
+        if (TopicAmendments.mayOmitProducers(topic, state.log)) {
+            counting(() -> TopicAmendments.writeWithoutProducers(topic, state.log));
+            changed(topic);
+        } else {
+            replaceWith(topic);
+        }
     }
 
     private void counting(Runnable write) {
         long before = state.log.bytesAdded();
         write.run();
         bytesLogged += state.log.bytesAdded() - before;
-    }
-
-    private void writeWithProducers(Topic topic) {
-        ItemCodec.write(topic, state.log.stamp(), state.log.formatLevel(), state.log.begin(RecordKind.TOPICS));
-        state.log.end();
     }
 
     /** After a change that no reader can see has been added to the log. */

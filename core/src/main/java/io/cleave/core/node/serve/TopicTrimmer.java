@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Moves topics' starts forward, on request or by their own retention. Each change writes the
- * topic's whole metadata, so checkpoints, hand-overs and failovers carry it like any other.
+ * topic's metadata, so checkpoints, hand-overs and failovers carry it like any other.
  */
 public final class TopicTrimmer {
 
@@ -85,7 +85,7 @@ public final class TopicTrimmer {
                         || topic.settings().values().containsKey(TopicSetting.RETENTION_MS))
                 && topic.applyRetention(state.table().retention().ageMs(), nowNanos, wallMillis)
                 && (!state.log.isOutOfSpace() || topic.start() > start)) {
-            store.replaceWith(topic);
+            store.amend(topic);
         }
     }
 
@@ -101,7 +101,7 @@ public final class TopicTrimmer {
             return new TopicStateResult(Outcome.DISK_FULL, null);
         }
         if (topic.deleteBefore(deletion.beforeOffset())) {
-            store.replaceWith(topic);
+            store.amend(topic);
         }
         return new TopicStateResult(Outcome.OK, topic.view());
     }

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 import java.util.zip.Checksum;
 import org.apache.kafka.common.compress.Compression;
@@ -202,7 +203,8 @@ public final class Batches {
      *
      * @param contents is given the key, value and headers. It isn't given the timestamp, which a retry may have anew.
      */
-    public static long checkRecord(ByteBuffer records, int index, @Nullable Checksum contents) {
+    public static long checkRecord(
+            ByteBuffer records, int index, @Nullable Checksum contents, IntConsumer countHeaders) {
         long end = (long) ByteUtils.readVarint(records) + records.position();
         records.get();
         long timestampDelta = ByteUtils.readVarlong(records);
@@ -212,6 +214,7 @@ public final class Batches {
         skipField(records, -1);
         int headers = ByteUtils.readVarint(records);
         require(headers >= 0, "a record has a negative number of headers");
+        countHeaders.accept(headers);
         for (int i = 0; i < headers; i++) {
             int length = skipField(records, 0);
             require(

@@ -43,6 +43,7 @@ public final class BatchChecker {
 
     private final CRC32C checksum = new CRC32C();
     private final BufferSupplier buffers = BufferSupplier.create();
+    private final HeaderLimit headers = new HeaderLimit();
     private final boolean digests;
     private final List<Append> accepted;
     private int inflatableBytes;
@@ -149,10 +150,11 @@ public final class BatchChecker {
         long maxTimestamp = RecordBatch.NO_TIMESTAMP;
         CRC32C contents = digests && Batches.isIdempotent(batch) ? new CRC32C() : null;
         boolean hasKeys = true;
+        headers.beginBatchOf(batch.limit());
         for (int i = 0; i < count; i++) {
             Batches.require(records.hasRemaining(), "the batch has fewer records than it says");
             int at = records.position();
-            long timestampDelta = Batches.checkRecord(records, i, contents);
+            long timestampDelta = Batches.checkRecord(records, i, contents, headers);
             hasKeys = hasKeys && Batches.hasKey(records, at);
             maxTimestamp = Math.max(maxTimestamp, batch.getLong(Batches.BASE_TIMESTAMP) + timestampDelta);
         }

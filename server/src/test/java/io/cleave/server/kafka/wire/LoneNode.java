@@ -15,6 +15,7 @@ import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Leader;
 import io.cleave.core.table.Member;
@@ -153,6 +154,12 @@ final class LoneNode implements ConnectionHandler, Clock {
                         () -> TABLE,
                         thread),
                 thread);
+    }
+
+    /** It begins at the first. */
+    void raiseFormatLevel() {
+        node.tableChanged(TABLE.apply(
+                new Commit(3, 2, 1, 2, 0, "", "", List.of(new Change.RaiseFormatLevel(FormatLevel.newest())))));
     }
 
     void create(String topic, int partitions) {

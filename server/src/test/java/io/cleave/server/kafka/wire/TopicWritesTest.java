@@ -51,6 +51,7 @@ class TopicWritesTest {
     }
 
     private void chargeWithDebt(Duration debt) {
+        node.raiseFormatLevel();
         node.principal.setThrottles(new Throttles(bytes -> 0, bytes -> 0, bytes -> 0, bytes -> 0, bytes -> {
             charged += bytes;
             return charged == 0 ? 0 : debt.toNanos();
