@@ -21,9 +21,7 @@ class WriteLimiterTest {
 
     @Test
     void changesToTopicsWaitForTheirOwnWritesAndHoldUpNoGroup() {
-        limiter.setQuota(RATE, 0);
-
-        assertThat(limiter.chargeTopics(WriteLimiter.TOPICS_BURST_BYTES + RATE, 0))
+        assertThat(limiter.chargeTopics(WriteLimiter.TOPICS_BURST_BYTES + 2 * RATE, 0))
                 .isEqualTo(SECOND);
         assertThat(limiter.chargeGroups(RATE, 0)).isZero();
     }

@@ -115,6 +115,8 @@ class GroupMemoryTest {
             NodeHost node = s.ownerOf(TOPIC);
             List<String> missing = groupsAt(s, node, "missing", 20);
             deleteMissingOffsets(s, missing, 30_000);
+            assertThat(s.append(node, s.spareTopicIn(s.partitionOf(TOPIC).range())))
+                    .isEqualTo(Outcome.OK);
             for (int client = 0; client < 150; client++) {
                 deleteMissingOffsets(s, missing, 1);
             }
