@@ -3,8 +3,10 @@ package io.cleave.server.kafka.memory;
 import io.cleave.server.security.Principal;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bytes of memory that all connections share. Whoever finds any left gets all that they ask for, so a large request can't
  * hold up the queue. A token may take three quarters of what the others have left, so none can keep the rest waiting.
- * Tokens that wait take turns, and each one's callers are served in order. Thread-safe.
+ * Tokens that wait take turns, and so do each one's machines, so that one machine's stalled connections don't add up for
+ * another. Each machine's callers are served in order. Thread-safe.
  */
 public final class MemoryPool {
     /** The holder that stands for no token, and may take everything. */
@@ -21,14 +24,24 @@ public final class MemoryPool {
     private record Waiter(long bytes, Runnable granted) {}
 
     private static final class Holder {
-        /** At most one for each connection. */
-        final Queue<Waiter> waiters = new ArrayDeque<>();
+        /** By machine, in the order of their turns. At most one for each connection. */
+        final Map<String, Queue<Waiter>> waiters = new LinkedHashMap<>();
 
         final boolean isToken;
         long used;
 
         Holder(String name) {
             isToken = !name.equals(ANYBODY);
+        }
+
+        Waiter removeNext() {
+            String machine = waiters.keySet().iterator().next();
+            Queue<Waiter> itsOwn = Objects.requireNonNull(waiters.remove(machine));
+            Waiter next = itsOwn.remove();
+            if (!itsOwn.isEmpty()) {
+                waiters.put(machine, itsOwn);
+            }
+            return next;
         }
     }
 
@@ -67,7 +80,7 @@ public final class MemoryPool {
         synchronized @Nullable Waiter grantNext() {
             for (Holder holder : waiting) {
                 if (hasRoomFor(holder)) {
-                    Waiter next = holder.waiters.remove();
+                    Waiter next = holder.removeNext();
                     add(holder, next.bytes());
                     waiting.remove(holder);
                     if (!holder.waiters.isEmpty()) {
@@ -101,9 +114,16 @@ public final class MemoryPool {
 
     /** Takes the bytes and returns true, or else takes them later and then calls {@code granted}, on any thread. */
     public boolean take(long bytes, Runnable granted) {
+        return take(bytes, "", granted);
+    }
+
+    /** The same, for a caller on that machine. */
+    public boolean take(long bytes, String machine, Runnable granted) {
         synchronized (whole) {
             if (!hasRoom()) {
-                holder.waiters.add(new Waiter(bytes, granted));
+                holder.waiters
+                        .computeIfAbsent(machine, first -> new ArrayDeque<>())
+                        .add(new Waiter(bytes, granted));
                 whole.waiting.add(holder);
                 return false;
             }

@@ -5,6 +5,7 @@ import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.kafka.wire.OpenRequests.Slot;
+import io.cleave.server.net.PendingChannels;
 import io.cleave.server.security.Principal;
 import io.cleave.server.security.Throttles;
 import io.netty.buffer.ByteBuf;
@@ -33,6 +34,7 @@ final class Inbox {
     private final Throttler throttler = new Throttler();
     private final Frames frames = new Frames();
     private final Runnable gateOpened;
+    private final String machine;
 
     /** The request that is admitted and still arriving. */
     private @Nullable Slot arriving;
@@ -58,6 +60,7 @@ final class Inbox {
         this.budgets = connection.budgets;
         this.open = open;
         gateOpened = () -> connection.post(this::resume);
+        machine = PendingChannels.sourceOf(channel);
     }
 
     void received(ByteBuf bytes) {
@@ -207,7 +210,7 @@ final class Inbox {
             slot.endGarbage = budgets.wide().begin(principal.name(), length, connection.nanos());
             slot.whenReleased(slot.endGarbage);
         }
-        awaitingBudget = !budget.take(slot.cost, () -> connection.post(() -> admitAfterWait(slot)));
+        awaitingBudget = !budget.take(slot.cost, machine, () -> connection.post(() -> admitAfterWait(slot)));
         if (!awaitingBudget) {
             admit(slot);
         }

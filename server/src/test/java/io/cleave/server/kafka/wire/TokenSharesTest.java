@@ -3,6 +3,7 @@ package io.cleave.server.kafka.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.access.Scope;
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.server.audit.AuditLog;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
@@ -12,6 +13,8 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -90,7 +93,26 @@ class TokenSharesTest {
 
         honest.channel.writeInbound(large.readRetainedSlice(50 * KIB), large);
 
-        assertThat(honest.started).isEmpty();
+        KnownBug.stillShows(
+                "clients-of-one-token-share-memory",
+                () -> assertThat(honest.started).isNotEmpty());
+    }
+
+    @Test
+    void aClientOnAnotherMachineWaitsForOnlyOneMoreOfManyStalledRequests() {
+        for (int i = 0; i < 20; i++) {
+            new Client("a").channel.writeInbound(frame(900 * KIB).writerIndex(40 * KIB));
+        }
+        Client honest = new Client("a", "127.0.0.2");
+        ByteBuf large = frame(100 * KIB);
+        honest.channel.writeInbound(large.readRetainedSlice(50 * KIB), large);
+
+        for (int round = 0; round < 3; round++) {
+            clients.forEach(client -> client.channel.advanceTimeBy(3, TimeUnit.SECONDS));
+            clients.forEach(client -> client.channel.runPendingTasks());
+        }
+
+        assertThat(honest.started).hasSize(1);
     }
 
     @Test
@@ -124,11 +146,21 @@ class TokenSharesTest {
 
     /** It never reads. */
     private final class Client extends ChannelOutboundHandlerAdapter implements ConnectionHandler {
-        final EmbeddedChannel channel = new EmbeddedChannel();
+        final EmbeddedChannel channel;
         final List<KafkaRequest> started = new ArrayList<>();
         boolean hurried;
 
         Client(String token) {
+            this(token, "127.0.0.1");
+        }
+
+        Client(String token, String machine) {
+            channel = new EmbeddedChannel() {
+                @Override
+                protected SocketAddress remoteAddress0() {
+                    return new InetSocketAddress(machine, 1);
+                }
+            };
             Principal principal = new Principal(token, Scope.EVERYTHING, AuditLog.NONE);
             channel.pipeline().addLast(this, new Connection(channel, LIMITS, budgets, this, principal));
             clients.add(this);
