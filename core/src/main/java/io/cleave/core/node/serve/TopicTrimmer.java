@@ -100,7 +100,8 @@ public final class TopicTrimmer {
         if (!mayTrim(topic)) {
             return new TopicStateResult(Outcome.DISK_FULL, null);
         }
-        if (topic.deleteBefore(deletion.beforeOffset())) {
+        long offset = deletion.beforeOffset();
+        if (offset == RecordDeletion.UNDO ? topic.undelete() : topic.deleteBefore(offset)) {
             store.amend(topic);
         }
         return new TopicStateResult(Outcome.OK, topic.view());
