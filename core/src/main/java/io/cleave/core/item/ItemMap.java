@@ -30,6 +30,10 @@ public final class ItemMap {
         boolean visit(RingItem item, long stamp);
     }
 
+    private interface Measure {
+        long of(ItemPage page, int fromSlot, int toSlot);
+    }
+
     private final ItemPages pages = new ItemPages();
 
     private long heapBytes;
@@ -243,11 +247,7 @@ public final class ItemMap {
     }
 
     public long tombstones(HashRange range) {
-        long count = 0;
-        for (ItemPage page : pages.over(range)) {
-            count += page.tombstones(page.firstAtOrAfter(range.first()), page.firstAfter(range.last()));
-        }
-        return count;
+        return sumOver(range, ItemPage::tombstones);
     }
 
     /** Their part of {@link #heapBytes()}. */
@@ -256,11 +256,7 @@ public final class ItemMap {
     }
 
     private long tombstoneBytes(HashRange range) {
-        long bytes = 0;
-        for (ItemPage page : pages.over(range)) {
-            bytes += page.tombstoneBytes(page.firstAtOrAfter(range.first()), page.firstAfter(range.last()));
-        }
-        return bytes;
+        return sumOver(range, ItemPage::tombstoneBytes);
     }
 
     /** About how much of the heap all the topics take. */
@@ -269,11 +265,15 @@ public final class ItemMap {
     }
 
     public long heapBytes(HashRange range) {
-        long bytes = 0;
+        return sumOver(range, ItemPage::heapBytes);
+    }
+
+    private long sumOver(HashRange range, Measure measure) {
+        long sum = 0;
         for (ItemPage page : pages.over(range)) {
-            bytes += page.heapBytes(page.firstAtOrAfter(range.first()), page.firstAfter(range.last()));
+            sum += measure.of(page, page.firstAtOrAfter(range.first()), page.firstAfter(range.last()));
         }
-        return bytes;
+        return sum;
     }
 
     /** Removes the range's topics and returns them. */
