@@ -13,7 +13,8 @@ From format level 5 on, a note is a record of about 60 bytes, and a real change 
 
 **Test.** `LogPressureTest` and `TopicWritesTest`. The simulated log also fails any run in which a writer piles up 64 MiB.
 
-**Cost.** Below level 5 such requests still write as much, and other requests to that node wait behind them. A token with a write rate can now be slowed in changing topics.
+**Cost.** Below level 5 such requests still write as much, and other requests to that node wait behind them. At level 4 the same 32 requests were all answered and no node exited, but each disk grew by up to 1.9 GB, since all began before any was charged. At level 5 it grew by 2 MB.
+A token with a write rate can now be slowed in changing topics.
 
 **Wrong guesses.** Serving a repeated partition once, or making only notes small, would have passed the script. But deleting one record at a time writes as much.
 The first version charged these bytes to the groups' rate, where they would have held up the tenant's commits and the heartbeats behind those.
