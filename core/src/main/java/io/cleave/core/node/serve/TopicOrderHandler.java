@@ -61,7 +61,7 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
     /** Does what is due, and returns when to be called again. */
     public long step() {
         long now = environment.clock().nanos();
-        boolean more = !handler.isStalled() && lossSweep.step(now);
+        boolean more = !handler.isLogBusy() && lossSweep.step(now);
         return Math.min(more ? now : Long.MAX_VALUE, driver.step());
     }
 
@@ -85,10 +85,12 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
                         }
                         Topic topic = store.find(order.partition());
                         long epoch = local.servingEpoch();
-                        return ordering.order(
+                        long loggedBefore = store.bytesLogged();
+                        TopicResult result = ordering.order(
                                 order,
                                 topic,
                                 () -> topic == null ? performOnMissing(order, epoch) : perform(order, topic, epoch));
+                        return result.afterLogging((int) (store.bytesLogged() - loggedBefore));
                     }
 
                     @Override
@@ -185,7 +187,7 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
     private void record(Topic topic, TopicSettings settings) {
         store.keeping.configure(topic, settings);
         topic.repartition(topic.partitioning().copyingSettings(settings.version()));
-        store.replaceWith(topic);
+        store.amend(topic);
         if (topic.isChanging()) {
             driver.wake();
         }
@@ -228,14 +230,14 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
     private void repartition(Topic topic, Partitioning changed) {
         if (!changed.equals(topic.partitioning())) {
             topic.repartition(changed);
-            store.replaceWith(topic);
+            store.amend(topic);
             driver.wake();
         }
     }
 
     private TopicResult performOnMissing(TopicOrder order, long epoch) {
         PartitionRef partition = order.partition();
-        if (!store.keeping.admits(order.settings())) {
+        if (order.action() == TopicAction.CREATE_PARTITION && !store.keeping.admits(order.settings())) {
             return TopicResult.NOT_OWNER;
         }
         return switch (order.action()) {
@@ -279,6 +281,9 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
             if (tickets.isOlderThanDeletion(order.token(), epoch, first.hash())) {
                 return TopicResult.of(Outcome.NO_SUCH_TOPIC);
             }
+        }
+        if (!store.keeping.admits(order.settings())) {
+            return TopicResult.NOT_OWNER;
         }
         Outcome admitted = store.admit(first, order.count());
         if (admitted != Outcome.OK) {
@@ -325,7 +330,7 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
     public void store(Topic changed) {
         // The driver tries again in its next round.
         if (!changed.isDeleted() || !state.unfed.owes(Objects.requireNonNull(state.topics.get(changed.hash())))) {
-            store.replaceWith(changed);
+            store.amend(changed);
         }
     }
 }

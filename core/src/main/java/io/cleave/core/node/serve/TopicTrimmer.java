@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Moves topics' starts forward, on request or by their own retention. Each change writes the
- * topic's whole metadata, so checkpoints, hand-overs and failovers carry it like any other.
+ * topic's metadata, so checkpoints, hand-overs and failovers carry it like any other.
  */
 public final class TopicTrimmer {
 
@@ -51,7 +51,10 @@ public final class TopicTrimmer {
             TopicStateResult serve(RecordDeletion deletion, LocalPartition local) {
                 Topic found = store.find(deletion.partition());
                 Topic topic = found == null || found.partitioning().deleting() ? null : found;
-                return ordering.trim(deletion, topic, () -> apply(deletion, topic));
+                long loggedBefore = store.bytesLogged();
+                TopicStateResult result = ordering.trim(deletion, topic, () -> apply(deletion, topic));
+                return new TopicStateResult(
+                        result.outcome(), result.view(), (int) (store.bytesLogged() - loggedBefore));
             }
 
             @Override
@@ -82,7 +85,7 @@ public final class TopicTrimmer {
                         || topic.settings().values().containsKey(TopicSetting.RETENTION_MS))
                 && topic.applyRetention(state.table().retention().ageMs(), nowNanos, wallMillis)
                 && (!state.log.isOutOfSpace() || topic.start() > start)) {
-            store.replaceWith(topic);
+            store.amend(topic);
         }
     }
 
@@ -99,7 +102,7 @@ public final class TopicTrimmer {
         }
         long offset = deletion.beforeOffset();
         if (offset == RecordDeletion.UNDO ? topic.undelete() : topic.deleteBefore(offset)) {
-            store.replaceWith(topic);
+            store.amend(topic);
         }
         return new TopicStateResult(Outcome.OK, topic.view());
     }

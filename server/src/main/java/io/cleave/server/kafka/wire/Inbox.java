@@ -4,6 +4,7 @@ import io.cleave.core.bytes.MalformedException;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.wire.OpenRequests.Slot;
+import io.cleave.server.net.PendingChannels;
 import io.cleave.server.security.Principal;
 import io.cleave.server.security.Throttles;
 import io.netty.buffer.ByteBuf;
@@ -31,6 +32,7 @@ final class Inbox {
     private final Throttler throttler = new Throttler();
     private final Frames frames = new Frames();
     private final Runnable gateOpened;
+    private final String machine;
 
     /** The request that is admitted and still arriving. */
     private @Nullable Slot arriving;
@@ -55,6 +57,7 @@ final class Inbox {
         this.channel = channel;
         this.open = open;
         gateOpened = () -> connection.post(this::resume);
+        machine = PendingChannels.sourceOf(channel);
     }
 
     void received(ByteBuf bytes) {
@@ -204,7 +207,7 @@ final class Inbox {
             slot.endGarbage = connection.budgets.wide().begin(principal.name(), length, connection.nanos());
             slot.whenReleased(slot.endGarbage);
         }
-        awaitingBudget = !budget.take(slot.cost, () -> connection.post(() -> admitAfterWait(slot)));
+        awaitingBudget = !budget.take(slot.cost, machine, () -> connection.post(() -> admitAfterWait(slot)));
         if (!awaitingBudget) {
             admit(slot);
         }
