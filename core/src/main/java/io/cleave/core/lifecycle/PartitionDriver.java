@@ -30,7 +30,6 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,9 +83,6 @@ public final class PartitionDriver {
         int openAttempts;
         boolean queued;
 
-        /** In a growth it comes last, so that its count shows {@link Siblings} that so many partitions exist. */
-        boolean holdsBackPartitionOne;
-
         Job(Topic topic) {
             first = topic.ref();
             ChangeRecord changes = topic.partitioning().deleting() ? topic.changes() : null;
@@ -95,12 +91,6 @@ public final class PartitionDriver {
             settings = change.deleting() ? TopicSettings.NONE : topic.settings();
             // Growth visits the older partitions too, and so replaces any that an operator has accepted as lost.
             left.set(1, change.target());
-            holdsBackPartitionOne =
-                    !change.deleting() && change.count() > 0 && change.target() > Math.max(2, change.count());
-        }
-
-        IntStream due() {
-            return left.stream().filter(index -> index > 1 || !holdsBackPartitionOne);
         }
     }
 
@@ -231,7 +221,7 @@ public final class PartitionDriver {
     private void start(Job job, long now) {
         TopicAction action = job.change.deleting() ? TopicAction.DELETE : TopicAction.PREPARE_PARTITION;
         Table table = owner.table();
-        Map<Integer, List<TopicOrder>> byNode = job.due()
+        Map<Integer, List<TopicOrder>> byNode = job.left.stream()
                 .mapToObj(index -> TopicOrder.of(action, job.first.sibling(index))
                         .with(job.settings)
                         .askedBy(job.deleter))
@@ -270,13 +260,8 @@ public final class PartitionDriver {
     private void end(long id) {
         Attempt attempt = Objects.requireNonNull(attempts.remove(id));
         partitionsInFlight -= attempt.size;
-        Job job = attempt.job;
-        job.openAttempts--;
-        if (job.openAttempts == 0 && job.holdsBackPartitionOne && job.left.nextSetBit(2) < 0 && isCurrent(job)) {
-            job.holdsBackPartitionOne = false;
-            start(job, clock.nanos());
-        }
-        finishIfDone(job);
+        attempt.job.openAttempts--;
+        finishIfDone(attempt.job);
     }
 
     private void finishIfDone(Job job) {

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  * A topic of one partition has no copy anywhere, but the lack of a partition 1 shows that it has no more.
  */
 public final class Siblings {
-    /** Beside partition 1. They can show that a topic without that one is being created. */
+    /** Beside partition 1. Any one of them that exists and answers is enough. */
     private static final int SPARE_QUESTIONS = 2;
 
     private static final int SPARES_AMONG = 16;
@@ -52,10 +52,6 @@ public final class Siblings {
             return wantsItCreated && answers.get(0).outcome() == Outcome.NO_SUCH_TOPIC
                     ? Optional.of(new TopicInfo(first.topic(), TopicId.ANY_LIFE, 1))
                     : Optional.empty();
-        }
-        if (answers.get(0).outcome() != Outcome.OK) {
-            // The others are given a larger count before all those partitions exist.
-            return Optional.empty();
         }
         long firstVersion = Losses.firstSettingsVersion(table);
         // While they differ the topic is still growing, and clients are still told the lower count.
