@@ -1,5 +1,10 @@
 package io.cleave.core.sim;
 
+import io.cleave.core.topic.AppendRecord;
+import java.util.Comparator;
+import io.cleave.core.lifecycle.Losses;
+import io.cleave.core.log.LostEntryException;
+import io.cleave.core.topic.StoredBatch;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.log.EntryHeader;
 import io.cleave.core.log.Expired;
@@ -43,6 +48,9 @@ final class FakeLogs implements LogLayer {
         boolean opened;
         boolean closed;
 
+        /** Its disks are gone. A process is told so once its table has an accepted loss. */
+        boolean isLost;
+
         /** An heir may then go back beyond the last checkpoint, as far as retention allows. */
         boolean predatesALoss;
     }
@@ -59,7 +67,7 @@ final class FakeLogs implements LogLayer {
     long recordsRead;
 
     private final World world;
-    private final List<Runnable> whenFull = new ArrayList<>();
+    private final List<Consumer<Boolean>> whenFull = new ArrayList<>();
     private final SimulatedNetwork wire;
     private final Supplier<Table> committed;
     private final Map<Long, Log> logs = new HashMap<>();
@@ -130,7 +138,35 @@ final class FakeLogs implements LogLayer {
 
     /** Tells every writer that only the disks' reserves are left. */
     void fillDisks() {
-        whenFull.forEach(Runnable::run);
+        whenFull.forEach(writer -> writer.accept(true));
+    }
+
+    void freeDisks() {
+        whenFull.forEach(writer -> writer.accept(false));
+    }
+
+    void lose(Incarnation writer) {
+        log(writer.logId()).isLost = true;
+    }
+
+    /** Every batch that was ever durable at this hash, in the order of offsets, whatever has become of it. */
+    List<StoredBatch> everStored(long hash) {
+        List<StoredBatch> batches = new ArrayList<>();
+        for (Log log : new TreeMap<>(logs).values()) {
+            for (byte[] entry : log.entries.subList(0, log.durable)) {
+                ByteReader in = new ByteReader(entry);
+                EntryHeader.read(in);
+                while (in.remaining() > 0) {
+                    ByteReader record = in.slice(in.int32());
+                    AppendRecord header = RecordKind.read(record) == RecordKind.APPEND ? AppendRecord.read(record) : null;
+                    if (header != null && header.hash() == hash) {
+                        batches.add(new StoredBatch(header.offset(), header.records(), record.raw(record.remaining())));
+                    }
+                }
+            }
+        }
+        batches.sort(Comparator.comparingLong(StoredBatch::offset));
+        return batches;
     }
 
     @Override
@@ -144,7 +180,7 @@ final class FakeLogs implements LogLayer {
                 Log log = log(logId);
                 world.require(!log.opened, () -> "log " + Incarnation.ofLog(logId) + " was opened twice");
                 log.opened = true;
-                whenFull.add(() -> life.execute(() -> listener.full(true)));
+                whenFull.add(isFull -> life.execute(() -> listener.full(isFull)));
                 return new LogWriter(host, logId, listener);
             }
 
@@ -197,6 +233,7 @@ final class FakeLogs implements LogLayer {
             public CompletableFuture<byte[]> readEntry(long logId, long entry) {
                 byte[] bytes = durableEntry(logId, entry);
                 log(logId).entriesRead++;
+ if (log(logId).isLost) { return readLost(host, life, logId, entry); }
                 if (entry < log(logId).replayFrom && leadsUpToALostTransfer(logId, entry)) {
                     return remotely(host, life, bytes::clone);
                 }
@@ -218,6 +255,7 @@ final class FakeLogs implements LogLayer {
             public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
                 byte[] record = record(logId, entry, position);
                 recordsRead++;
+ if (log(logId).isLost) { return readLost(host, life, logId, entry); }
                 if (world.chance(stalledReads)) {
                     CompletableFuture<Boolean> stall = new CompletableFuture<>();
                     world.after(8 * World.SECOND, () -> life.execute(() -> stall.complete(true)));
@@ -282,6 +320,11 @@ final class FakeLogs implements LogLayer {
                 return unlessBelow(starts, logId, entry, record(logId, entry, position));
             }
         };
+    }
+
+    private CompletableFuture<byte[]> readLost(FollowingHost host, Executor life, long logId, long entry) {
+        return remotely(host, life, () -> entry).thenCompose(asked -> CompletableFuture.failedFuture(
+                Losses.firstSettingsVersion(host.table()) > 0 ? new LostEntryException(logId, entry) : new IOException("too few bookies")));
     }
 
     private CompletableFuture<byte[]> unlessExpired(long logId, long entry, byte[] bytes) {

@@ -20,14 +20,12 @@ record FedRecord(PartitionRef member, long offset, CarriedRecord contents) {
 
         @Override
         public long add(PartitionRef member, StoredBatch batch, long from) {
-            long offset = batch.offset();
-            for (CarriedRecord each : CarriedRecord.allIn(ByteBuffer.wrap(batch.batch()))) {
-                if (offset >= from && !put(member, offset, each.producer(), each.number())) {
-                    break;
+            for (FedRecord each : copiesOf(member, batch)) {
+                if (each.offset >= from && !put(member, each.offset, each.contents.producer(), each.contents.number())) {
+                    return each.offset;
                 }
-                offset++;
             }
-            return offset;
+            return batch.end();
         }
 
         @Override
@@ -62,6 +60,20 @@ record FedRecord(PartitionRef member, long offset, CarriedRecord contents) {
                     .putLong(offset);
             return true;
         }
+    }
+
+    boolean isNotice() {
+        return contents.producer() == NOTICE;
+    }
+
+    private static List<FedRecord> copiesOf(PartitionRef member, StoredBatch batch) {
+        List<FedRecord> copies = new ArrayList<>();
+        if (KeyedBatches.isKeyed(batch)) {
+            KeyedBatches.rowsOf(batch).forEach(row -> copies.add(new FedRecord(member, row.offset(), new CarriedRecord(0, 0, row.value()))));
+        } else {
+            CarriedRecord.allIn(ByteBuffer.wrap(batch.batch())).forEach(each -> copies.add(new FedRecord(member, batch.offset() + copies.size(), each)));
+        }
+        return copies;
     }
 
     static List<FedRecord> allIn(ByteBuffer batch) {

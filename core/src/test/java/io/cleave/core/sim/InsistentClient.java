@@ -1,5 +1,6 @@
 package io.cleave.core.sim;
 
+import io.cleave.core.topic.RecordDeletion;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 
@@ -33,21 +34,37 @@ final class InsistentClient {
     }
 
     void append(Append append, Consumer<Appended> answer) {
+        append(append, Set.of(Outcome.OK), answer);
+    }
+
+    void append(Append append, Set<Outcome> awaited, Consumer<Appended> answer) {
         this.<Appended>insist(
                 append.partition(),
                 (node, heard) -> node.call(broker -> broker.append(Broker.NO_RING, List.of(append), heard)),
-                result -> result.outcome() == Outcome.OK,
-                answer);
+                result -> awaited.contains(result.outcome()), answer);
     }
 
-    /** For a partition that nothing has been taken from. A missing one has no records. */
-    <T> void readAll(PartitionRef ref, Function<ByteBuffer, List<T>> recordsIn, Consumer<List<T>> answer) {
+    void trim(PartitionRef ref, long beforeOffset) {
+        List<RecordDeletion> deletion = List.of(new RecordDeletion(ref, beforeOffset, false, null));
+        this.<TopicStateResult>insist(
+                ref,
+                (node, heard) -> node.call(broker -> broker.deleteRecords(Broker.NO_RING, deletion, heard)),
+                result -> result.outcome() == Outcome.OK || result.outcome() == Outcome.NO_SUCH_TOPIC,
+                result -> {});
+    }
+
+    void look(PartitionRef ref, Consumer<TopicStateResult> answer) {
         this.<TopicStateResult>insist(
                 ref,
                 (node, heard) ->
                         node.call(broker -> broker.readState(Broker.NO_RING, node.nanos(), List.of(ref), heard)),
                 result -> result.outcome() == Outcome.OK || result.outcome() == Outcome.NO_SUCH_TOPIC,
-                result -> {
+                answer);
+    }
+
+    /** For a partition that nothing has been taken from. A missing one has no records. */
+    <T> void readAll(PartitionRef ref, Function<ByteBuffer, List<T>> recordsIn, Consumer<List<T>> answer) {
+        look(ref, result -> {
                     List<T> held = new ArrayList<>();
                     for (TopicView view = result.view(); view != null && held.size() < view.end(); ) {
                         view.read(cluster.logs.instant(), held.size(), 1 << 20)

@@ -36,6 +36,10 @@ final class KeyedBatches implements BatchFormat {
         return out.array();
     }
 
+    static boolean isKeyed(StoredBatch batch) {
+        return Batch.idOf(batch) == MARK;
+    }
+
     static List<Row> rowsOf(StoredBatch batch) {
         List<Row> rows = new ArrayList<>();
         for (ByteBuffer in = ByteBuffer.wrap(batch.batch()).position(Integer.BYTES); in.hasRemaining(); ) {
@@ -46,7 +50,7 @@ final class KeyedBatches implements BatchFormat {
 
     @Override
     public long maxTimestamp(StoredBatch batch) {
-        return Batch.idOf(batch) != MARK
+        return !isKeyed(batch)
                 ? Batch.idOf(batch)
                 : rowsOf(batch).stream().mapToLong(Row::timestamp).max().orElse(-1);
     }
