@@ -42,6 +42,7 @@ final class CarriedMapper {
                 .setMember(errand.member())
                 .setHash(errand.hash())
                 .setStream(errand.stream())
+                .setLossVersionPlusOne(errand.lossVersion() + 1)
                 .setBytes(errand.bytes())
                 .setTicket(errand.ticket())
                 .setMark(errand.mark());
@@ -60,6 +61,7 @@ final class CarriedMapper {
                 proto.getMember(),
                 proto.getHash(),
                 proto.getStream(),
+                proto.getLossVersionPlusOne() - 1,
                 proto.getBytes(),
                 proto.getTicket(),
                 proto.getMark(),

@@ -450,7 +450,7 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
 
     private void report(@Nullable Owner current) {
         Address coordinator = table.leader().peer();
-        feedTrouble = current == null ? "" : current.feeds.trouble();
+        feedTrouble = current == null ? "" : current.deliveryTrouble();
         if (current != null) {
             environment.network().send(coordinator, current.heartbeat(machineBusyPercent));
             current.sweeps.report();

@@ -52,10 +52,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One incarnation at work: it serves, gives and takes partitions through one log, until it is deposed. */
 public final class Owner implements Logs.Listener {
     private static final long LONGEST_SURVEY_REST_NANOS = Duration.ofMillis(2).toNanos();
+
+    private static final long TROUBLE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
     final OwnerState state;
     public final RequestHandler handler;
@@ -88,6 +92,8 @@ public final class Owner implements Logs.Listener {
     private final Queue<LoadSurveyor> surveyors = new ArrayDeque<>();
     private long surveyAtNanos = Long.MIN_VALUE;
     private int milestonesReported;
+    private long troubleDueNanos = Long.MIN_VALUE;
+    private String deliveryTrouble = "";
     private boolean deposed;
 
     public Owner(Incarnation self, NodeEnvironment environment, NodeSettings settings, NodeLatencies totals) {
@@ -274,6 +280,17 @@ public final class Owner implements Logs.Listener {
                 new Control.Storage(environment.logs().diskUsage(), state.log.isOutOfSpace(), state.log.laggingNodes()),
                 follower.writer(),
                 machineBusyPercent);
+    }
+
+    /** What holds a feed or a carrier up here, in words for an operator, or nothing. */
+    String deliveryTrouble() {
+        long now = environment.clock().nanos();
+        if (now >= troubleDueNanos) {
+            troubleDueNanos = now + TROUBLE_INTERVAL_NANOS;
+            deliveryTrouble = Stream.concat(feeds.trouble(now), carriers.trouble(now).stream())
+                    .collect(Collectors.joining("; "));
+        }
+        return deliveryTrouble;
     }
 
     boolean isTaking() {

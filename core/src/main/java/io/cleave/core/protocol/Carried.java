@@ -13,10 +13,19 @@ public sealed interface Carried extends Message {
      * With pieces, it delivers them. Without, it asks whether the member would take a piece of so many bytes.
      *
      * @param stream names one carrier partition's offsets
+     * @param lossVersion as of the stream's start, or -1 from a build that doesn't say
      * @param ticket from the member's owner, or 0. With one, the member is created if need be, and given the mark.
      * @param pieces begin with the first that the member hasn't confirmed
      */
-    record Errand(String member, long hash, long stream, int bytes, long ticket, long mark, List<Piece> pieces) {}
+    record Errand(
+            String member,
+            long hash,
+            long stream,
+            long lossVersion,
+            int bytes,
+            long ticket,
+            long mark,
+            List<Piece> pieces) {}
 
     record Errands(long id, List<Errand> errands) implements Carried {}
 

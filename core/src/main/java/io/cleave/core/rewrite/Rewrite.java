@@ -92,6 +92,8 @@ public final class Rewrite {
                                 "a transaction that began at offset " + view.stable() + " is still open");
                     }
                     ahead.removeIf(segment -> segment.end() <= start);
+                    // A delivery that is behind mustn't make the tail begin among expired entries.
+                    archivedTo = start > view.tailStart() ? start : archivedTo;
                 });
     }
 

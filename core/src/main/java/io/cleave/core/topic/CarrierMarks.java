@@ -4,9 +4,13 @@ import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.RecordKind;
+import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TopicNames;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** For each carrier partition that writes to a topic, the lowest of its offsets that the topic would still take. */
@@ -47,9 +51,41 @@ public final class CarrierMarks implements FamilyPart {
         return place == marks.pairs.length ? NONE : marks.pairs[place + 1];
     }
 
+    /** Its upper half names the partition. A member's carriers are prefixes of its name, so their lengths tell them apart. */
+    public static long newStream(PartitionRef carrier, RandomGenerator random) {
+        long partition = (long) carrier.topic().length() * TopicNames.MAX_PARTITIONS + carrier.index();
+        return (partition << Integer.SIZE) + Integer.toUnsignedLong(random.nextInt());
+    }
+
     public static boolean areFull(Topic topic) {
         CarrierMarks marks = in(topic);
-        return marks != null && marks.pairs.length >= 2 * MAX_STREAMS;
+        return marks != null && marks.withRoomMade().length >= 2 * MAX_STREAMS;
+    }
+
+    /** Gives a stream its first mark. The topic must then be written whole. */
+    public static void begin(Topic topic, long stream, long mark) {
+        CarrierMarks marks = in(topic);
+        if (marks != null) {
+            marks.pairs = marks.withRoomMade();
+        }
+        set(topic, stream, mark);
+    }
+
+    /** At the limit each partition keeps its last two streams, since a late question may have put an ended one last. */
+    private long[] withRoomMade() {
+        if (pairs.length < 2 * MAX_STREAMS) {
+            return pairs;
+        }
+        Map<Long, Integer> streams = new HashMap<>();
+        long[] left = new long[pairs.length];
+        int first = left.length;
+        for (int i = pairs.length - 2; i >= 0; i -= 2) {
+            if (streams.merge(pairs[i] >> Integer.SIZE, 1, Integer::sum) <= 2) {
+                first -= 2;
+                System.arraycopy(pairs, i, left, first, 2);
+            }
+        }
+        return Arrays.copyOfRange(left, first, left.length);
     }
 
     /** The change must be logged too, and the topic put again. */

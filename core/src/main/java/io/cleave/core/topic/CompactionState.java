@@ -13,14 +13,16 @@ public record CompactionState(Topic topic, Archive archive) {
 
     private static final long LEAST_WAIT_MS = 2000;
 
-    /** Records from this offset on may be undecided, or younger than {@code min.compaction.lag.ms}. */
+    /** Records from this offset on may be undecided, beyond a cursor, or younger than {@code min.compaction.lag.ms}. */
     public long oldEnoughBefore() {
+        CarrierCursor cursor = topic.cursor();
+        long settled = cursor == null ? topic.stable() : Math.min(topic.stable(), cursor.deliveredTo());
         if (setting(TopicSetting.MIN_COMPACTION_LAG_MS) == 0) {
-            return topic.stable();
+            return settled;
         }
         return topic.countersIfAny() == null
                 ? 0
-                : Math.min(topic.stable(), topic.counters().lag.overBefore());
+                : Math.min(settled, topic.counters().lag.overBefore());
     }
 
     public long tombstonesGoBefore() {

@@ -9,4 +9,9 @@ sealed interface FamilyPart permits CarrierCursor, CarrierMarks, FedOffset {
     default int heapBytes() {
         return 0;
     }
+
+    /** The topic's records from this offset on are still to be read for a delivery. */
+    default long deliveredTo() {
+        return Long.MAX_VALUE;
+    }
 }

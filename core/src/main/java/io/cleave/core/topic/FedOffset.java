@@ -23,6 +23,10 @@ public final class FedOffset implements FamilyPart {
         return topic.family instanceof FedOffset fed && fed.feedLife == feedLife ? fed : null;
     }
 
+    public static @Nullable FedOffset ofAnyFeed(Topic topic) {
+        return topic.family instanceof FedOffset fed ? fed : null;
+    }
+
     /** The feed is to get the records that the topic has, and is owed all later ones. The topic must be put again. */
     public static FedOffset enrol(Topic topic, long feedLife, OwnLog log) {
         FedOffset fed = attachedTo(topic);
@@ -32,11 +36,27 @@ public final class FedOffset implements FamilyPart {
         return fed;
     }
 
+    /**
+     * For a topic that no feed is waiting for. What has been deleted or compacted away is no longer held for its last one, and
+     * isn't copied if that is declared again. Says whether the topic must be put again.
+     */
+    public static boolean letGo(Topic topic, OwnLog log) {
+        long thinnedTo = topic.archive == null ? 0 : topic.archive.cleaned().thinnedTo();
+        if (!(topic.family instanceof FedOffset fed)
+                || (fed.fedTo >= topic.deletedBefore && fed.owedFrom >= thinnedTo)) {
+            return false;
+        }
+        fed.owedFrom = topic.end;
+        fed.moveTo(Math.max(fed.fedTo, topic.deletedBefore), topic, log);
+        return true;
+    }
+
     public static void read(Topic topic, ByteReader in) {
         FedOffset fed = attachedTo(topic);
         fed.feedLife = in.int64();
         fed.owedFrom = in.varint();
         fed.fedTo = in.varint();
+        topic.keepWith(topic.archive);
     }
 
     private static FedOffset attachedTo(Topic topic) {
@@ -52,6 +72,7 @@ public final class FedOffset implements FamilyPart {
     /** The topic must be put again. */
     public void moveTo(long offset, Topic topic, OwnLog log) {
         fedTo = offset;
+        topic.keepWith(topic.archive);
         writeTo(log.begin(RecordKind.FED).int64(topic.hash()));
         log.end();
     }
@@ -60,9 +81,19 @@ public final class FedOffset implements FamilyPart {
         return fedTo;
     }
 
-    /** Earlier records are older than the feed, so it is no gap if they have expired. */
+    @Override
+    public long deliveredTo() {
+        return fedTo;
+    }
+
+    /** Earlier records are older than the feed's declaration, so it gets only what compaction has left of them. */
     public long owedFrom() {
         return owedFrom;
+    }
+
+    /** Of the unfed records that are younger than the feed, if they are of the topic's average size. */
+    public long estimatedBacklogBytes(Topic topic) {
+        return (long) ((double) topic.bytesAppended * (topic.end - Math.max(fedTo, owedFrom)) / Math.max(1, topic.end));
     }
 
     @Override

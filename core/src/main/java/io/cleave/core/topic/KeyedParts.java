@@ -2,6 +2,7 @@ package io.cleave.core.topic;
 
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TopicNames;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /** A carrier's batch, divided by the topics that its keys name. It has no parts unless the outcome is OK. */
@@ -22,6 +23,23 @@ public record KeyedParts(Outcome outcome, List<Part> parts) {
     /** A carrier's name is its members' prefix, so whoever may write to it may write to them. */
     public static boolean isMember(String key, String carrier) {
         return key.length() > carrier.length() && key.startsWith(carrier) && TopicNames.isLegal(key);
+    }
+
+    /** @param appendTime what the carrier has stamped the batch with, or {@link Appended#NO_TIME} */
+    public KeyedParts stamped(long appendTime, BatchFormat format) {
+        if (appendTime == Appended.NO_TIME) {
+            return this;
+        }
+        return new KeyedParts(
+                outcome,
+                parts.stream()
+                        .map(part -> new Part(
+                                part.member,
+                                part.records,
+                                appendTime,
+                                format.stamped(ByteBuffer.wrap(part.batch), appendTime)
+                                        .array()))
+                        .toList());
     }
 
     public long heapBytes() {

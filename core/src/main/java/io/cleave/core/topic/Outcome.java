@@ -15,7 +15,7 @@ public enum Outcome {
     KEY_MISSING,
     /** The topic is a carrier, and a record's key names none of its members. Nothing was stored. */
     NO_MEMBER,
-    /** The topic is a feed, which takes no records from clients and no further partitions. */
+    /** The topic is a feed, which takes no records from clients and no further partitions, or a carrier that was to grow. */
     IS_FEED,
     /** The feed of the topic's family is too far behind. This attempt stored nothing. */
     FEED_LAGS,

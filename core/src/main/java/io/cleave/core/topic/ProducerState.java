@@ -143,6 +143,22 @@ final class ProducerState {
         return -1;
     }
 
+    boolean mayHaveWrittenIn(long from, long to) {
+        long after = written;
+        for (int i = runs.length - 2; i >= 0; after = runs[i], i -= 2) {
+            if (runs[i + 1] < to) {
+                return runs[i + 1] + after - runs[i] > from;
+            }
+        }
+        return runs.length == 2 * RUNS_KEPT;
+    }
+
+    ProducerState inNextEpoch() {
+        ProducerState next = new ProducerState(id, epoch + 1);
+        next.lastWriteSeconds = lastWriteSeconds;
+        return next;
+    }
+
     void wrote(AppendRecord record, long seconds) {
         long offset = record.offset();
         written += record.resumedAt();

@@ -218,12 +218,29 @@ public final class Topic implements RingItem {
     }
 
     public TopicView view() {
-        return archive == null ? indexedView(deletedBefore) : keptView();
+        return viewFrom(deletedBefore);
+    }
+
+    /** With the deleted records that are still {@linkplain #heldFrom held}. */
+    public TopicView heldView() {
+        return viewFrom(heldFrom());
+    }
+
+    private TopicView viewFrom(long start) {
+        if (archive == null) {
+            return indexedView(start);
+        }
+        return new KeptView(indexedView(start), archive.archivedTo() <= start ? archive.withoutSegments() : archive);
+    }
+
+    /** From here on a kept topic keeps its records. It is before the start while deleted ones have yet to be delivered. */
+    public long heldFrom() {
+        return family == null ? deletedBefore : Math.min(deletedBefore, family.deliveredTo());
     }
 
     /** As it is kept, or as it would be if it were kept from now on. */
     public KeptView keptView() {
-        return new KeptView(indexedView(deletedBefore), archive == null ? Archive.empty(0) : archive);
+        return new KeptView(indexedView(heldFrom()), archive == null ? Archive.empty(0) : archive);
     }
 
     public @Nullable Archive archive() {
@@ -232,12 +249,12 @@ public final class Topic implements RingItem {
 
     /** The topic must then be written whole. */
     public void keepWith(@Nullable Archive changed) {
-        archive = changed != null && changed.archivedTo() <= deletedBefore ? changed.withoutSegments() : changed;
+        archive = changed != null && changed.archivedTo() <= heldFrom() ? changed.withoutSegments() : changed;
     }
 
     /** Whether its index leads to every record that it has. */
     public boolean canDoWithoutArchive() {
-        return archive == null || archive.archivedTo() <= deletedBefore;
+        return archive == null || archive.archivedTo() <= heldFrom();
     }
 
     /** Where deletions and its own retention have put its start. */
@@ -252,10 +269,10 @@ public final class Topic implements RingItem {
 
     /** About how many bytes it keeps from expiry. */
     public long keptBytes() {
-        return archive == null ? 0 : archive.bytes() + archive.tailBytesFrom(deletedBefore, end, bytesAppended);
+        return archive == null ? 0 : archive.bytes() + archive.tailBytesFrom(heldFrom(), end, bytesAppended);
     }
 
-    private IndexedView indexedView(long start) {
+    IndexedView indexedView(long start) {
         TopicTransactions transactions = transactions();
         return new IndexedView(
                 hash,
@@ -267,11 +284,6 @@ public final class Topic implements RingItem {
                 index.copyOfPointers(),
                 stableFrom(start),
                 transactions == null ? AbortIndex.NONE : transactions.abortIndex(hash));
-    }
-
-    /** With the deleted records too, for as long as they are in the logs. */
-    public TopicView untrimmedView() {
-        return indexedView(0);
     }
 
     public long end() {
@@ -320,6 +332,7 @@ public final class Topic implements RingItem {
     /** The topic must then be written whole. */
     public void moveCursor(CarrierCursor moved) {
         family = moved;
+        keepWith(archive);
     }
 
     public TopicSettings settings() {
@@ -460,6 +473,11 @@ public final class Topic implements RingItem {
     /** Says whether it forgot any. The topic must then be written whole, so that a replay forgets the same ones. */
     public boolean forgetIdleProducers(long wallMillis, long nowNanos) {
         return TopicProducers.forgetIdle(this, wallMillis, nowNanos);
+    }
+
+    /** No retry of a batch at these offsets will be confirmed. The topic must then be written whole. */
+    public void disown(long from, long to) {
+        TopicProducers.endEpochsOfWriters(this, from, to);
     }
 
     /** For {@code ItemPage.prefetch}. The result means nothing. */

@@ -79,6 +79,15 @@ final class TopicProducers {
         return kept < before;
     }
 
+    /** Whoever may have written at these offsets has each further batch refused, until it begins anew in a later epoch. */
+    static void endEpochsOfWriters(Topic topic, long from, long to) {
+        for (int i = 0; i < topic.producers.length; i++) {
+            if (topic.producers[i].mayHaveWrittenIn(from, to)) {
+                topic.producers[i] = topic.producers[i].inNextEpoch();
+            }
+        }
+    }
+
     /** As {@link Arrays#binarySearch}. */
     static int indexOf(ProducerState[] producers, long id) {
         int low = 0;

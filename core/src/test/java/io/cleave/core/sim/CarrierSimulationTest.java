@@ -5,6 +5,7 @@ import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.node.Node;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.protocol.Carried;
 import io.cleave.core.protocol.TopicOrder;
@@ -175,6 +176,30 @@ class CarrierSimulationTest {
 
             assertThat(streams).hasSize(2);
             assertThat(clients.read(0)).hasSize(2);
+        });
+    }
+
+    @Test
+    void aCarrierDoesNotGrow() {
+        Scenario.idle(s -> {
+            var unused = new CarrierClients(s.cluster);
+            TopicOrder growth = TopicOrder.of(TopicAction.GROW, CARRIER, CarrierClients.PARTITIONS + 1);
+            assertThat(s.order(s.ownerOf(CARRIER.topic()), growth).outcome()).isEqualTo(Outcome.IS_FEED);
+        });
+    }
+
+    @Test
+    void aDeliveryThatWaitsShowsInTheStatusUntilItEnds() {
+        Scenario.idle(s -> {
+            var unused = new CarrierClients(s.cluster);
+            NodeHost owner = s.ownerOf(CARRIER.topic());
+            loseDeliveries(s);
+            send(s, result -> {}, 7);
+            s.world.runFor(13 * SECOND);
+            owner.callNow(node -> assertThat(((Node) node).feedTrouble()).contains("family.7"));
+            s.loseNothing();
+            s.world.runFor(3 * SECOND);
+            owner.callNow(node -> assertThat(((Node) node).feedTrouble()).isEmpty());
         });
     }
 

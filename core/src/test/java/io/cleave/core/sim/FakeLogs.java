@@ -1,26 +1,26 @@
 package io.cleave.core.sim;
 
-import io.cleave.core.topic.AppendRecord;
-import java.util.Comparator;
-import io.cleave.core.lifecycle.Losses;
-import io.cleave.core.log.LostEntryException;
-import io.cleave.core.topic.StoredBatch;
 import io.cleave.core.bytes.ByteReader;
+import io.cleave.core.lifecycle.Losses;
 import io.cleave.core.log.EntryHeader;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.ExpiryWish;
 import io.cleave.core.log.KnownStarts;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.Logs;
+import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.node.state.Transfer;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.LogCut;
 import io.cleave.core.table.Table;
+import io.cleave.core.topic.AppendRecord;
+import io.cleave.core.topic.StoredBatch;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -158,7 +158,8 @@ final class FakeLogs implements LogLayer {
                 EntryHeader.read(in);
                 while (in.remaining() > 0) {
                     ByteReader record = in.slice(in.int32());
-                    AppendRecord header = RecordKind.read(record) == RecordKind.APPEND ? AppendRecord.read(record) : null;
+                    AppendRecord header =
+                            RecordKind.read(record) == RecordKind.APPEND ? AppendRecord.read(record) : null;
                     if (header != null && header.hash() == hash) {
                         batches.add(new StoredBatch(header.offset(), header.records(), record.raw(record.remaining())));
                     }
@@ -233,7 +234,9 @@ final class FakeLogs implements LogLayer {
             public CompletableFuture<byte[]> readEntry(long logId, long entry) {
                 byte[] bytes = durableEntry(logId, entry);
                 log(logId).entriesRead++;
- if (log(logId).isLost) { return readLost(host, life, logId, entry); }
+                if (log(logId).isLost) {
+                    return readLost(host, life, logId, entry);
+                }
                 if (entry < log(logId).replayFrom && leadsUpToALostTransfer(logId, entry)) {
                     return remotely(host, life, bytes::clone);
                 }
@@ -255,7 +258,9 @@ final class FakeLogs implements LogLayer {
             public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
                 byte[] record = record(logId, entry, position);
                 recordsRead++;
- if (log(logId).isLost) { return readLost(host, life, logId, entry); }
+                if (log(logId).isLost) {
+                    return readLost(host, life, logId, entry);
+                }
                 if (world.chance(stalledReads)) {
                     CompletableFuture<Boolean> stall = new CompletableFuture<>();
                     world.after(8 * World.SECOND, () -> life.execute(() -> stall.complete(true)));
@@ -323,8 +328,11 @@ final class FakeLogs implements LogLayer {
     }
 
     private CompletableFuture<byte[]> readLost(FollowingHost host, Executor life, long logId, long entry) {
-        return remotely(host, life, () -> entry).thenCompose(asked -> CompletableFuture.failedFuture(
-                Losses.firstSettingsVersion(host.table()) > 0 ? new LostEntryException(logId, entry) : new IOException("too few bookies")));
+        return remotely(host, life, () -> entry)
+                .thenCompose(asked -> CompletableFuture.failedFuture(
+                        Losses.firstSettingsVersion(host.table()) > 0
+                                ? new LostEntryException(logId, entry)
+                                : new IOException("too few bookies")));
     }
 
     private CompletableFuture<byte[]> unlessExpired(long logId, long entry, byte[] bytes) {

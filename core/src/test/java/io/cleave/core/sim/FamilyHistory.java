@@ -1,28 +1,30 @@
 package io.cleave.core.sim;
 
-import io.cleave.core.topic.Append;
-import java.util.ArrayList;
+import static io.cleave.core.sim.World.MS;
+
 import io.cleave.core.node.state.Broker;
-import java.nio.ByteBuffer;
-import java.util.EnumMap;
+import io.cleave.core.protocol.TopicOrder;
+import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.Family;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.StoredBatch;
+import io.cleave.core.topic.TopicAction;
+import io.cleave.core.topic.TopicView;
+import io.cleave.core.topic.settings.TopicSetting;
+import io.cleave.core.topic.settings.TopicSettings;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import io.cleave.core.topic.Outcome;
-import io.cleave.core.ring.PartitionRef;
 import java.util.Set;
-import io.cleave.core.topic.StoredBatch;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import io.cleave.core.topic.TopicAction;
-import io.cleave.core.protocol.TopicOrder;
-import io.cleave.core.topic.settings.TopicSetting;
-import io.cleave.core.topic.settings.TopicSettings;
-import io.cleave.core.topic.TopicView;
-import static io.cleave.core.sim.World.MS;
+
 /** Writers of a family whose members differ in their settings, with a record of what each was told, and the rules for that. */
 final class FamilyHistory {
     static final PartitionRef CARRIER = PartitionRef.named(CarriedRecord.CARRIER);
@@ -68,6 +70,9 @@ final class FamilyHistory {
     /** By member. The feed needn't account for what was sent earlier. */
     private final Map<PartitionRef, Long> owedSince = new HashMap<>();
 
+    /** The exceptions to that. */
+    private final Set<Written> stillOwed = new HashSet<>();
+
     private boolean hasHadALoss;
     private int numbers;
     private int producers;
@@ -90,12 +95,15 @@ final class FamilyHistory {
     }
 
     static List<PartitionRef> members() {
-        return IntStream.range(0, CARRIED_MEMBERS + Kind.values().length).mapToObj(CarriedRecord::refOf).toList();
+        return IntStream.range(0, CARRIED_MEMBERS + Kind.values().length)
+                .mapToObj(CarriedRecord::refOf)
+                .toList();
     }
 
     /** Its records so far may have gone while no feed was declared, or together with the member. */
     void excuse(PartitionRef member) {
         owedSince.put(member, world.now());
+        stillOwed.removeIf(each -> each.member.equals(member));
     }
 
     /** Only the records that it still has are owed to a feed that has just been declared. */
@@ -104,13 +112,15 @@ final class FamilyHistory {
         InsistentClient looker = new InsistentClient(cluster);
         looker.look(member, result -> {
             TopicView view = result.view();
-            long since = world.now();
+            excuse(member);
+
             long next = view == null ? 0 : view.end();
             List<Written> written = Objects.requireNonNull(named.get(kind));
-            for (int i = written.size() - 1; view != null && i >= 0 && next > view.deletedBefore() && written.get(i).offset == --next; i--) {
-                since = written.get(i).sentAt;
+            for (int i = written.size() - 1;
+                    view != null && i >= 0 && next > view.deletedBefore() && written.get(i).offset == --next;
+                    i--) {
+                stillOwed.add(written.get(i));
             }
-            owedSince.put(member, since);
         });
         looker.awaitAnswers();
     }
@@ -126,15 +136,18 @@ final class FamilyHistory {
 
     /** An acknowledged record is in its member, once. */
     void checkMembers(boolean recordsExpire) {
-        world.require(refusals == 0 || recordsExpire || hasHadALoss, () -> "a batch was given up, though nothing had gone");
+        world.require(
+                refusals == 0 || recordsExpire || hasHadALoss, () -> "a batch was given up, though nothing had gone");
         for (PartitionRef member : members().subList(0, CARRIED_MEMBERS)) {
             Set<Integer> held = new HashSet<>();
             for (StoredBatch batch : cluster.fakeLogs().everStored(member.hash())) {
                 CarriedRecord.allIn(ByteBuffer.wrap(batch.batch()))
-                        .forEach(each -> world.require(held.add(each.number()) || hasHadALoss, () -> each + " is repeated"));
+                        .forEach(each ->
+                                world.require(held.add(each.number()) || hasHadALoss, () -> each + " is repeated"));
             }
             carried.forEach(each -> world.require(
-                    !each.member.equals(member) || held.contains(each.number), () -> each + " never reached its member"));
+                    !each.member.equals(member) || held.contains(each.number),
+                    () -> each + " never reached its member"));
         }
         world.require(!carried.isEmpty(), () -> "nothing was acknowledged");
     }
@@ -163,8 +176,8 @@ final class FamilyHistory {
         named.forEach((kind, written) -> {
             switch (kind) {
                 case PLAIN, DELETED -> demand(written, held, mayHaveGone ? notices : List.of());
-                case KEPT -> demand(written, held, hasHadALoss ? notices : List.of());
-                case TRIMMED, SHORT_LIVED, SMALL -> demand(written, held, notices);
+                case KEPT, TRIMMED, SMALL -> demand(written, held, hasHadALoss ? notices : List.of());
+                case SHORT_LIVED -> demand(written, held, notices);
                 case COMPACTED -> demand(unreplaced(written), held, hasHadALoss ? notices : List.of());
             }
         });
@@ -172,16 +185,19 @@ final class FamilyHistory {
 
     private List<Written> unreplaced(List<Written> written) {
         Map<Integer, Integer> values = new HashMap<>();
-        cluster.fakeLogs().everStored(Kind.COMPACTED.ref().hash())
+        cluster.fakeLogs()
+                .everStored(Kind.COMPACTED.ref().hash())
                 .forEach(batch -> KeyedBatches.rowsOf(batch).forEach(row -> values.put(row.key(), row.value())));
-        return written.stream().filter(each -> values.containsValue(each.number)).toList();
+        return written.stream()
+                .filter(each -> values.containsValue(each.number))
+                .toList();
     }
 
     private void demand(List<Written> written, Set<Integer> held, List<FedRecord> notices) {
         for (Written each : written) {
             world.require(
                     held.contains(each.number)
-                            || each.sentAt <= owedSince.getOrDefault(each.member, -1L)
+                            || (each.sentAt <= owedSince.getOrDefault(each.member, -1L) && !stillOwed.contains(each))
                             || notices.stream().anyMatch(notice -> covers(notice, each)),
                     () -> each + " isn't in the feed, whose admissible notices are " + notices);
         }
@@ -190,11 +206,15 @@ final class FamilyHistory {
     /** A carrier's producer isn't told the member's offset. */
     private static boolean covers(FedRecord notice, Written record) {
         return notice.member().hash() == record.member.hash()
-                && (record.offset < 0 || (notice.contents().number() <= record.offset && record.offset <= notice.offset()));
+                && (record.offset < 0
+                        || (notice.contents().number() <= record.offset && record.offset <= notice.offset()));
     }
 
     private void create(PartitionRef ref, Map<TopicSetting, Long> settings) {
-        client.order(TopicOrder.of(TopicAction.CREATE, ref).with(new TopicSettings(1, settings)), Set.of(Outcome.ALREADY_EXISTS), result -> {});
+        client.order(
+                TopicOrder.of(TopicAction.CREATE, ref).with(new TopicSettings(1, settings)),
+                Set.of(Outcome.ALREADY_EXISTS),
+                result -> {});
     }
 
     /** A producer that is given an error goes on under a new id. */
@@ -202,19 +222,24 @@ final class FamilyHistory {
         if (!isRunning) {
             return;
         }
-        List<CarriedRecord> records = Stream.generate(() -> new CarriedRecord(world.random.nextInt(CARRIED_MEMBERS), producer, numbers++))
+        List<CarriedRecord> records = Stream.generate(
+                        () -> new CarriedRecord(world.random.nextInt(CARRIED_MEMBERS), producer, numbers++))
                 .limit(world.random.nextInt(1, 4))
                 .toList();
         long sentAt = world.now();
-        Append append = new Append(CARRIER, false, producer, 0, sequence, records.size(), 0, CarriedRecord.batchOf(records));
+        Append append =
+                new Append(CARRIER, false, producer, 0, sequence, records.size(), 0, CarriedRecord.batchOf(records));
         client.append(append, Set.of(Outcome.OK, Outcome.STALE_PRODUCER), result -> {
             boolean isStored = result.outcome() == Outcome.OK;
             if (isStored) {
-                records.forEach(each -> carried.add(new Written(CarriedRecord.refOf(each.member()), each.number(), -1, sentAt, world.now())));
+                records.forEach(each -> carried.add(
+                        new Written(CarriedRecord.refOf(each.member()), each.number(), -1, sentAt, world.now())));
             } else {
                 refusals++;
             }
-            world.after(world.between(MS, 600 * MS), () -> produce(isStored ? producer : producers++, isStored ? sequence + records.size() : 0));
+            world.after(
+                    world.between(MS, 600 * MS),
+                    () -> produce(isStored ? producer : producers++, isStored ? sequence + records.size() : 0));
         });
     }
 
@@ -225,13 +250,16 @@ final class FamilyHistory {
         int number = numbers++;
         long sentAt = world.now();
         ByteBuffer batch = kind == Kind.COMPACTED
-                ? ByteBuffer.wrap(KeyedBatches.encode(0, List.of(new KeyedBatches.Row(0, world.random.nextInt(KEYS), false, number, 0))))
+                ? ByteBuffer.wrap(KeyedBatches.encode(
+                        0, List.of(new KeyedBatches.Row(0, world.random.nextInt(KEYS), false, number, 0))))
                 : CarriedRecord.batchOf(List.of(new CarriedRecord(0, 0, number)));
         Append append = new Append(kind.ref(), true, Append.NO_PRODUCER, -1, -1, 1, 0, batch);
         cluster.hostOf(cluster.store.table().partitionOf(kind.ref().hash()).owner())
                 .call(broker -> broker.append(Broker.NO_RING, List.of(append), results -> {
                     if (results.get(0).outcome() == Outcome.OK) {
-                        Objects.requireNonNull(named.get(kind)).add(new Written(kind.ref(), number, results.get(0).offset(), sentAt, world.now()));
+                        Objects.requireNonNull(named.get(kind))
+                                .add(new Written(
+                                        kind.ref(), number, results.get(0).offset(), sentAt, world.now()));
                     }
                 }));
         world.after(world.between(MS, 600 * MS), () -> write(kind));

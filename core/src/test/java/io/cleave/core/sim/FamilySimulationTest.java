@@ -1,29 +1,33 @@
 package io.cleave.core.sim;
 
-import io.cleave.core.protocol.Carried;
-import java.time.Duration;
-import io.cleave.core.table.Family;
-import io.cleave.core.protocol.Fed;
-import io.cleave.core.table.FormatLevel;
-import java.io.IOException;
-import io.cleave.core.table.Incarnation;
-import java.util.List;
-import io.cleave.core.lifecycle.Losses;
-import io.cleave.core.node.Node;
-import io.cleave.core.coordinator.request.OperatorRequest;
-import io.cleave.core.topic.Outcome;
-import io.cleave.core.ring.PartitionRef;
-import java.util.function.Predicate;
-import io.cleave.core.topic.RecordDeletion;
-import io.cleave.core.table.Retention;
-import java.util.Set;
-import java.util.stream.Stream;
-import io.cleave.core.table.Table;
-import org.junit.jupiter.api.Test;
-import io.cleave.core.topic.TopicAction;
-import io.cleave.core.protocol.TopicOrder;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
+
+import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.lifecycle.Losses;
+import io.cleave.core.node.Node;
+import io.cleave.core.protocol.Carried;
+import io.cleave.core.protocol.Fed;
+import io.cleave.core.protocol.TopicOrder;
+import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.table.Family;
+import io.cleave.core.table.FormatLevel;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Retention;
+import io.cleave.core.table.Table;
+import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.RecordDeletion;
+import io.cleave.core.topic.TopicAction;
+import io.cleave.core.topic.settings.TopicSetting;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
 /**
  * A carrier and a feed together with retention, reclaiming, limits of size, compaction, trims, deletions, late and repeated
  * declarations, full disks and accepted losses. {@link FamilyHistory} checks, and nothing may wait once the faults have ended.
@@ -31,11 +35,15 @@ import static io.cleave.core.sim.World.SECOND;
 class FamilySimulationTest {
     @Test
     void onlyWhatWasDeliveredIsConfirmedWhateverElseIsInUse() throws IOException {
-        Seeds.runAll(60, "mvn -pl core test -Dtest=FamilySimulationTest", (seed, trace) -> new Run(new World(seed, trace)).play());
+        Seeds.runAll(
+                60,
+                "mvn -pl core test -Dtest=FamilySimulationTest",
+                (seed, trace) -> new Run(new World(seed, trace)).play());
     }
 
     private static final class Run {
-        private static final List<Class<?>> STALLED = List.of(Carried.Errands.class, Carried.Replies.class, Fed.Offers.class, Fed.Receipts.class);
+        private static final List<Class<?>> STALLED =
+                List.of(Carried.Errands.class, Carried.Replies.class, Fed.Offers.class, Fed.Receipts.class);
 
         private final World world;
         private final Cluster cluster;
@@ -50,14 +58,23 @@ class FamilySimulationTest {
             cluster = new Cluster(world, ClusterShape.draw(world).foundedAt(FormatLevel.newest()));
             awaitRest();
             recordsExpire = world.chance(0.4);
-            cluster.fakeLogs().expiry.start(cluster, recordsExpire ? Duration.ofMillis(world.between(3000, 10_000)) : Duration.ofHours(1));
-            family = new FeedClients(cluster, world.random.nextInt(1, 4)).family;
+            cluster.fakeLogs()
+                    .expiry
+                    .start(
+                            cluster,
+                            recordsExpire ? Duration.ofMillis(world.between(3000, 10_000)) : Duration.ofHours(1));
+            // A feed whose own records expire while their receipts are held up may repeat them.
+            Map<TopicSetting, Long> lasting = Map.of(TopicSetting.FEED, 1L, TopicSetting.RETENTION_MS, 3_600_000L);
+            family = new FeedClients(cluster, world.random.nextInt(1, 4), lasting).family;
             admin = new InsistentClient(cluster);
             history = new FamilyHistory(cluster);
         }
 
         void play() {
-            List<String> names = Stream.concat(FamilyHistory.members().stream(), Stream.of(FamilyHistory.CARRIER, FeedClients.FEED)).map(PartitionRef::topic).toList();
+            List<String> names = Stream.concat(
+                            FamilyHistory.members().stream(), Stream.of(FamilyHistory.CARRIER, FeedClients.FEED))
+                    .map(PartitionRef::topic)
+                    .toList();
             Operator operator = new Operator(cluster, names, world.between(500 * MS, 5 * SECOND));
             if (world.chance(0.5)) {
                 declare();
@@ -83,7 +100,10 @@ class FamilySimulationTest {
 
         private void playEpisode(boolean mayDeclare) {
             long reclaimAfterMs = world.chance(0.2) ? Retention.AUTOMATIC : world.between(1000, 3000);
-            cluster.leader().request(new OperatorRequest.SetRetention(null, null, reclaimAfterMs, false, "operator"), answer -> {});
+            cluster.leader()
+                    .request(
+                            new OperatorRequest.SetRetention(null, null, reclaimAfterMs, false, "operator"),
+                            answer -> {});
             stall();
             world.runFor(world.between(SECOND, 12 * SECOND));
             if (world.chance(0.3)) {
@@ -109,14 +129,17 @@ class FamilySimulationTest {
 
         /** Questions to members get through, so that batches are stored and then held up. */
         private void stall() {
-            List<Class<?>> kinds = STALLED.stream().filter(kind -> world.chance(0.5)).toList();
+            List<Class<?>> kinds =
+                    STALLED.stream().filter(kind -> world.chance(0.5)).toList();
             cluster.wire.drop(packet -> kinds.contains(packet.message().getClass())
                     && !(packet.message() instanceof Carried.Errands message
-                            && message.errands().stream().allMatch(errand -> errand.pieces().isEmpty())));
+                            && message.errands().stream()
+                                    .allMatch(errand -> errand.pieces().isEmpty())));
         }
 
         private void trimAndDelete() {
-            for (PartitionRef ref : List.of(FamilyHistory.Kind.TRIMMED.ref(), FamilyHistory.CARRIER, FeedClients.FEED)) {
+            for (PartitionRef ref :
+                    List.of(FamilyHistory.Kind.TRIMMED.ref(), FamilyHistory.CARRIER, FeedClients.FEED)) {
                 if (world.chance(0.4)) {
                     admin.trim(ref, RecordDeletion.END);
                 }
@@ -125,7 +148,12 @@ class FamilySimulationTest {
             Set<Outcome> decided = Set.of(Outcome.OK, Outcome.NO_SUCH_TOPIC);
             admin.order(TopicOrder.of(TopicAction.CHECK, doomed), decided, found -> {
                 if (found.outcome() == Outcome.OK) {
-                    admin.order(TopicOrder.of(TopicAction.DELETE, doomed.inLife(found.found().life())), decided, result -> {});
+                    admin.order(
+                            TopicOrder.of(
+                                    TopicAction.DELETE,
+                                    doomed.inLife(found.found().life())),
+                            decided,
+                            result -> {});
                 }
             });
         }
@@ -134,10 +162,17 @@ class FamilySimulationTest {
             if (!isDeclared) {
                 isDeclared = true;
                 order(new OperatorRequest.AddFamily(family, "operator"), Run::hasFeed);
-                Stream.of(FamilyHistory.Kind.TRIMMED, FamilyHistory.Kind.DELETED, FamilyHistory.Kind.SHORT_LIVED, FamilyHistory.Kind.SMALL)
+                Stream.of(
+                                FamilyHistory.Kind.TRIMMED,
+                                FamilyHistory.Kind.DELETED,
+                                FamilyHistory.Kind.SHORT_LIVED,
+                                FamilyHistory.Kind.SMALL)
                         .forEach(history::excuseWhatHasGone);
                 if (recordsExpire) {
-                    FamilyHistory.members().stream().filter(ref -> !ref.equals(FamilyHistory.Kind.KEPT.ref()) && !ref.equals(FamilyHistory.Kind.TRIMMED.ref())).forEach(history::excuse);
+                    FamilyHistory.members().stream()
+                            .filter(ref -> !ref.equals(FamilyHistory.Kind.KEPT.ref())
+                                    && !ref.equals(FamilyHistory.Kind.TRIMMED.ref()))
+                            .forEach(history::excuse);
                 }
             }
         }
@@ -152,7 +187,9 @@ class FamilySimulationTest {
             world.runFor(world.between(MS, 3 * SECOND));
             Incarnation victim = ownerOf(world.any(FamilyHistory.members()));
             if (!victim.equals(ownerOf(FamilyHistory.CARRIER)) && !victim.equals(ownerOf(FeedClients.FEED))) {
-                List<PartitionRef> lost = FamilyHistory.members().stream().filter(ref -> ownerOf(ref).equals(victim)).toList();
+                List<PartitionRef> lost = FamilyHistory.members().stream()
+                        .filter(ref -> ownerOf(ref).equals(victim))
+                        .toList();
                 trimAndDelete();
                 cluster.fakeLogs().lose(victim);
                 cluster.audit.expectCalmFrom(world.now() + Cluster.RECOVERY_BOUND);
@@ -160,7 +197,9 @@ class FamilySimulationTest {
                 world.runFor(2 * SECOND);
                 lost.forEach(history::excuse);
                 history.lossWasAccepted();
-                order(new OperatorRequest.AcceptLoss(victim.node(), "operator"), table -> Losses.firstSettingsVersion(table) > 0);
+                order(
+                        new OperatorRequest.AcceptLoss(victim.node(), "operator"),
+                        table -> Losses.firstSettingsVersion(table) > 0);
             }
             cluster.wire.drop(packet -> false);
             world.runFor(5 * SECOND);
@@ -174,6 +213,7 @@ class FamilySimulationTest {
                 before = feed.size();
                 world.runFor(12 * SECOND);
             }
+            feed.forEach(each -> world.trace(each::toString));
             history.checkMembers(recordsExpire);
             history.checkFeed(feed, recordsExpire);
             for (NodeHost host : cluster.nodes) {
@@ -182,6 +222,7 @@ class FamilySimulationTest {
         }
 
         private void order(OperatorRequest request, Predicate<Table> isDone) {
+            world.trace(() -> "ORDER " + request);
             for (int tries = 0; !cluster.nodes.stream().allMatch(node -> isDone.test(node.table())); tries++) {
                 world.require(tries < 600, () -> "stuck: " + request);
                 cluster.leader().request(request, answer -> {});

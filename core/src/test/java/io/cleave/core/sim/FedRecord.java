@@ -21,7 +21,8 @@ record FedRecord(PartitionRef member, long offset, CarriedRecord contents) {
         @Override
         public long add(PartitionRef member, StoredBatch batch, long from) {
             for (FedRecord each : copiesOf(member, batch)) {
-                if (each.offset >= from && !put(member, each.offset, each.contents.producer(), each.contents.number())) {
+                if (each.offset >= from
+                        && !put(member, each.offset, each.contents.producer(), each.contents.number())) {
                     return each.offset;
                 }
             }
@@ -69,9 +70,12 @@ record FedRecord(PartitionRef member, long offset, CarriedRecord contents) {
     private static List<FedRecord> copiesOf(PartitionRef member, StoredBatch batch) {
         List<FedRecord> copies = new ArrayList<>();
         if (KeyedBatches.isKeyed(batch)) {
-            KeyedBatches.rowsOf(batch).forEach(row -> copies.add(new FedRecord(member, row.offset(), new CarriedRecord(0, 0, row.value()))));
+            KeyedBatches.rowsOf(batch)
+                    .forEach(row ->
+                            copies.add(new FedRecord(member, row.offset(), new CarriedRecord(0, 0, row.value()))));
         } else {
-            CarriedRecord.allIn(ByteBuffer.wrap(batch.batch())).forEach(each -> copies.add(new FedRecord(member, batch.offset() + copies.size(), each)));
+            CarriedRecord.allIn(ByteBuffer.wrap(batch.batch()))
+                    .forEach(each -> copies.add(new FedRecord(member, batch.offset() + copies.size(), each)));
         }
         return copies;
     }

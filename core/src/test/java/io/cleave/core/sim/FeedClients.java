@@ -57,13 +57,16 @@ final class FeedClients {
     private boolean isRunning = true;
 
     FeedClients(Cluster cluster, int partitions) {
+        this(cluster, partitions, Map.of(TopicSetting.FEED, 1L));
+    }
+
+    FeedClients(Cluster cluster, int partitions, Map<TopicSetting, Long> settings) {
         this.cluster = cluster;
         world = cluster.world;
         client = new InsistentClient(cluster);
         seen = new ArrayList<>(Collections.nCopies(partitions, List.of()));
         client.order(
-                TopicOrder.of(TopicAction.CREATE, FEED, partitions)
-                        .with(new TopicSettings(1, Map.of(TopicSetting.FEED, 1L))),
+                TopicOrder.of(TopicAction.CREATE, FEED, partitions).with(new TopicSettings(1, settings)),
                 Set.of(Outcome.ALREADY_EXISTS),
                 result -> created = new Family.Feed(result.found().life(), partitions));
         client.awaitAnswers();

@@ -19,6 +19,7 @@ import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.settings.TopicSetting;
 import io.cleave.core.topic.settings.TopicSettings;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,12 +39,18 @@ class FeedScenariosTest {
         final PartitionRef member;
 
         Family(Scenario s) {
+            this(s, 1);
+        }
+
+        /** The member belongs to the last of the partitions. */
+        Family(Scenario s, int partitions) {
             this.s = s;
-            clients = new FeedClients(s.cluster, 1);
+            clients = new FeedClients(s.cluster, partitions);
             feedsOwner = s.ownerOf(FeedClients.FEED.topic());
             member = IntStream.iterate(0, number -> number + 1)
                     .mapToObj(CarriedRecord::refOf)
                     .filter(ref -> s.ownerOf(ref.topic()).id() != feedsOwner.id())
+                    .filter(ref -> Math.floorMod(ref.hash(), partitions) == partitions - 1)
                     .findFirst()
                     .orElseThrow();
             owner = s.ownerOf(member.topic());
@@ -62,15 +69,11 @@ class FeedScenariosTest {
         }
 
         Outcome append() {
-            Append append = new Append(
-                    member,
-                    true,
-                    Append.NO_PRODUCER,
-                    -1,
-                    -1,
-                    1,
-                    0,
-                    CarriedRecord.batchOf(List.of(new CarriedRecord(0, 0, 0))));
+            return append(1, CarriedRecord.batchOf(List.of(new CarriedRecord(0, 0, 0))));
+        }
+
+        Outcome append(int records, ByteBuffer batch) {
+            Append append = new Append(member, true, Append.NO_PRODUCER, -1, -1, records, 0, batch);
             return s.<List<Appended>>awaitAnswer(answer -> s.ownerOf(member.topic())
                             .call(broker -> broker.append(Broker.NO_RING, List.of(append), answer)))
                     .get(0)
@@ -81,6 +84,18 @@ class FeedScenariosTest {
             List<SimulatedNetwork.Packet> held = new ArrayList<>();
             s.wire.drop(packet -> kind.test(packet.message()) && held.add(packet));
             return held;
+        }
+
+        void refuseOffersExceptToFirstPartition() {
+            s.wire.drop(packet -> {
+                if (packet.message() instanceof Fed.Offers offers
+                        && offers.errands().get(0).hash() != FeedClients.FEED.hash()) {
+                    var refusal = new Carried.Replies(offers.id(), 0, List.of(Carried.Reply.of(Outcome.NO_SUCH_TOPIC)));
+                    s.wire.send(new SimulatedNetwork.Packet(packet.to(), packet.from(), refusal));
+                    return true;
+                }
+                return false;
+            });
         }
 
         List<FedRecord> feedAfterAWhile() {
@@ -200,6 +215,119 @@ class FeedScenariosTest {
             f.s.world.runFor(100 * MS);
 
             assertThat(f.feedAfterAWhile()).hasSize(2);
+        });
+    }
+
+    @Test
+    void oldRecordsThatExpireAfterTheDeclarationGetANotice() {
+        Scenario.idle(s -> {
+            Family f = new Family(s);
+            s.cluster.fakeLogs().expiry.start(s.cluster, Duration.ofSeconds(4));
+            IntStream.range(0, 10).forEach(record -> f.append());
+            f.hold(Fed.Offers.class::isInstance);
+            f.clients.declareToAll();
+            s.world.runFor(25 * SECOND);
+            assertThat(f.feedAfterAWhile()).last().matches(FedRecord::isNotice).returns(9L, FedRecord::offset);
+        });
+    }
+
+    @Test
+    void aDeletionWaitsThoughNoSweepHasFoundItsMember() {
+        Scenario.idle(s -> {
+            Family f = new Family(s);
+            f.append();
+            s.cluster.fakeLogs().fillDisks();
+            f.hold(Fed.Offers.class::isInstance);
+            f.clients.declareToAll();
+            assertThat(s.delete(f.owner, f.member.topic())).isEqualTo(Outcome.PENDING);
+            s.cluster.fakeLogs().freeDisks();
+            assertThat(f.feedAfterAWhile()).hasSize(1);
+        });
+    }
+
+    @Test
+    void aDeletionWaitsForAFeedsPartitionThatIsOnlyMissing() {
+        Scenario.idle(s -> {
+            Family f = new Family(s, 2);
+            f.clients.declareToAll();
+            f.refuseOffersExceptToFirstPartition();
+            f.append();
+            s.world.runFor(SECOND);
+            assertThat(s.delete(f.owner, f.member.topic())).isEqualTo(Outcome.PENDING);
+            s.world.runFor(3 * SECOND);
+            assertThat(f.feedAfterAWhile()).hasSize(1);
+        });
+    }
+
+    @Test
+    void aFeedThatIsDeclaredAgainGetsNothingThatWasDeletedMeanwhile() {
+        Family.run(f -> {
+            f.append();
+            assertThat(f.feedAfterAWhile()).hasSize(1);
+            f.s.ask(new OperatorRequest.RemoveFamily(CarriedRecord.CARRIER, "operator"));
+            f.s.world.runFor(SECOND);
+            f.append();
+            f.append();
+            InsistentClient admin = new InsistentClient(f.s.cluster);
+            admin.trim(f.member, 2);
+            admin.awaitAnswers();
+            f.clients.declareToAll();
+            assertThat(f.feedAfterAWhile()).extracting(FedRecord::offset).containsExactly(0L, 2L);
+        });
+    }
+
+    @Test
+    void aNewFeedGetsOnlyWhatCompactionHasLeft() {
+        Scenario.idle(s -> {
+            Family f = new Family(s);
+            s.cluster.askForTheGate();
+            s.world.runFor(SECOND);
+            s.order(
+                    f.owner,
+                    TopicOrder.of(TopicAction.CREATE, f.member)
+                            .with(new TopicSettings(
+                                    1, Map.of(TopicSetting.CLEANUP_POLICY, 1L, TopicSetting.SEGMENT_BYTES, 14L))));
+            f.append(
+                    3,
+                    ByteBuffer.wrap(KeyedBatches.encode(
+                            0,
+                            IntStream.range(0, 3)
+                                    .mapToObj(n -> new KeyedBatches.Row(n, 1, false, n, 0))
+                                    .toList())));
+            s.world.runFor(3 * SECOND);
+            f.clients.declareToAll();
+            assertThat(f.feedAfterAWhile()).extracting(FedRecord::offset).containsExactly(2L);
+        });
+    }
+
+    @Test
+    void aWideFeedHasOnlyAFewOffersBuiltAtOnce() {
+        Scenario.idle(s -> {
+            FeedClients clients = new FeedClients(s.cluster, 256);
+            InsistentClient writer = new InsistentClient(s.cluster);
+            for (int member = 0; member < 400; member++) {
+                writer.append(
+                        new Append(
+                                CarriedRecord.refOf(member),
+                                true,
+                                1,
+                                0,
+                                0,
+                                1,
+                                0,
+                                CarriedRecord.batchOf(List.of(new CarriedRecord(0, 0, 0)))),
+                        result -> {});
+            }
+            writer.awaitAnswers();
+            FakeLogs logs = s.cluster.fakeLogs();
+            long before = logs.recordsRead;
+            logs.stalledReads = 1;
+            clients.declareToAll();
+            s.world.runFor(2 * SECOND);
+            assertThat(logs.recordsRead - before).isBetween(1L, 150L);
+            logs.stalledReads = 0;
+            s.world.runFor(12 * SECOND);
+            assertThat(clients.read()).hasSize(400);
         });
     }
 

@@ -1,6 +1,5 @@
 package io.cleave.core.sim;
 
-import io.cleave.core.topic.RecordDeletion;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 
@@ -11,6 +10,7 @@ import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.TopicView;
 import java.nio.ByteBuffer;
@@ -41,7 +41,8 @@ final class InsistentClient {
         this.<Appended>insist(
                 append.partition(),
                 (node, heard) -> node.call(broker -> broker.append(Broker.NO_RING, List.of(append), heard)),
-                result -> awaited.contains(result.outcome()), answer);
+                result -> awaited.contains(result.outcome()),
+                answer);
     }
 
     void trim(PartitionRef ref, long beforeOffset) {
@@ -65,14 +66,14 @@ final class InsistentClient {
     /** For a partition that nothing has been taken from. A missing one has no records. */
     <T> void readAll(PartitionRef ref, Function<ByteBuffer, List<T>> recordsIn, Consumer<List<T>> answer) {
         look(ref, result -> {
-                    List<T> held = new ArrayList<>();
-                    for (TopicView view = result.view(); view != null && held.size() < view.end(); ) {
-                        view.read(cluster.logs.instant(), held.size(), 1 << 20)
-                                .join()
-                                .forEach(batch -> held.addAll(recordsIn.apply(ByteBuffer.wrap(batch.batch()))));
-                    }
-                    answer.accept(held);
-                });
+            List<T> held = new ArrayList<>();
+            for (TopicView view = result.view(); view != null && held.size() < view.end(); ) {
+                view.read(cluster.logs.instant(), held.size(), 1 << 20)
+                        .join()
+                        .forEach(batch -> held.addAll(recordsIn.apply(ByteBuffer.wrap(batch.batch()))));
+            }
+            answer.accept(held);
+        });
     }
 
     void order(TopicOrder order, Set<Outcome> awaited, Consumer<TopicResult> answer) {

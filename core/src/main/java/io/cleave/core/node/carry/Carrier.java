@@ -10,6 +10,7 @@ import io.cleave.core.protocol.Carried;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.CarrierCursor;
+import io.cleave.core.topic.CarrierMarks;
 import io.cleave.core.topic.KeyedParts;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.Topic;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 
 /**
@@ -54,6 +56,7 @@ final class Carrier {
     private Deliveries deliveries;
     private long cursorDueNanos;
     private long undurableHeapBytes;
+    private long lossVersion;
 
     Carrier(
             Topic topic,
@@ -68,11 +71,16 @@ final class Carrier {
         this.handler = handler;
         this.store = store;
         this.courier = courier;
+        lossVersion = state.firstSettingsVersion();
         // No loss has this version, so the first step begins a stream.
         cursor = Objects.requireNonNullElse(topic.cursor(), new CarrierCursor(0, -1, topic.end()));
         deliveries = new Deliveries(cursor, courier);
         inherited = new InheritedBatches<>(
-                topic, cursor.deliveredTo(), environment, new UndeliveredBatches(topic.ref(), deliveries, environment));
+                topic,
+                cursor.deliveredTo(),
+                state,
+                environment,
+                new UndeliveredBatches(topic.ref(), deliveries, environment));
         cursorDueNanos = environment.clock().nanos() + CURSOR_INTERVAL_NANOS;
     }
 
@@ -92,13 +100,22 @@ final class Carrier {
         return unasked.isEmpty()
                 && asked.isEmpty()
                 && stored.isEmpty()
-                && deliveries.deliveredTo() == topic.end()
+                && (deliveries.deliveredTo() == topic.end() || isLeftToNextOwner())
                 && !hasCursorToStore();
+    }
+
+    Optional<String> trouble(long nowNanos) {
+        return inherited.trouble(nowNanos);
     }
 
     /** Returns when to be called again. */
     long step(long nowNanos) {
         long wakeAt = deliveries.heapBytes() > MAX_INHERITED_HEAP_BYTES ? Long.MAX_VALUE : inherited.step(nowNanos);
+        if (lossVersion != state.firstSettingsVersion()) {
+            lossVersion = state.firstSettingsVersion();
+            deliveries.repeatAll();
+        }
+        giveUpUndeliverable(nowNanos);
         Arrival oldest = asked.isEmpty() ? unasked.peek() : asked.peek();
         if (!isServed() || (oldest != null && nowNanos - oldest.atNanos >= PROMISE_TIMEOUT_NANOS)) {
             refuseUnstored();
@@ -126,6 +143,50 @@ final class Carrier {
         return state.served(topic.hash()) == topic && !topic.partitioning().deleting();
     }
 
+    /** Only an owner can tell that a batch has gone, and record that. */
+    private boolean isLeftToNextOwner() {
+        return !isServed()
+                && (!inherited.areRead() || deliveries.undeliverable().isPresent());
+    }
+
+    /** The carrier has stored such a batch, so a retry would pass for a repeat unless its producer's epoch is ended. */
+    private void giveUpUndeliverable(long nowNanos) {
+        if (isLeftToNextOwner()) {
+            answerDelivered(nowNanos);
+            abandon();
+            stored.clear();
+            deliveries.stop();
+            return;
+        }
+        if (deliveries.undeliverable().isEmpty()) {
+            return;
+        }
+        do {
+            Deliveries.Undeliverable batch = deliveries.undeliverable().orElseThrow();
+            answerDelivered(nowNanos);
+            topic.disown(batch.offset(), batch.end());
+            stored.removeIf(waiter -> fail(waiter, batch));
+            environment
+                    .events()
+                    .accept(
+                            "the carrier %s gives up its offsets %d to %d, since %s. Those that were acknowledged had been delivered, and the others never will be acknowledged"
+                                    .formatted(topic.ref().label(), batch.offset(), batch.end() - 1, batch.why()));
+            deliveries.giveUp();
+        } while (deliveries.undeliverable().isPresent());
+        store.replaceWith(topic);
+    }
+
+    /** Says whether it has. A producer's later batches fail too, since clients don't expect a success after a failure. */
+    private boolean fail(Waiter waiter, Deliveries.Undeliverable batch) {
+        Appended retry = topic.answerWithoutStoring(waiter.arrival.append);
+        boolean isDisowned = retry != null && retry.outcome() == Outcome.STALE_PRODUCER;
+        boolean fails = isDisowned || waiter.result.offset() == batch.offset();
+        if (fails) {
+            waiter.arrival.answer(Appended.without(isDisowned ? Outcome.STALE_PRODUCER : Outcome.UNKNOWN));
+        }
+        return fails;
+    }
+
     private boolean hasCursorToStore() {
         return cursor.deliveredTo() < deliveries.deliveredTo() && !state.log.isOutOfSpace() && isServed();
     }
@@ -136,7 +197,10 @@ final class Carrier {
             if (!asked.isEmpty()) {
                 refuseUnstored();
             }
-            storeCursor(new CarrierCursor(environment.random().nextLong(), state.firstSettingsVersion(), topic.end()));
+            storeCursor(new CarrierCursor(
+                    CarrierMarks.newStream(topic.ref(), environment.random()),
+                    state.firstSettingsVersion(),
+                    topic.end()));
             deliveries = new Deliveries(cursor, courier);
         }
         return cursor.lossVersion() == state.firstSettingsVersion();
@@ -179,7 +243,8 @@ final class Carrier {
                     release(arrival);
                     arrival.isConfirmed = true;
                     if (end > offset) {
-                        deliveries.add(offset, end, Objects.requireNonNull(arrival.parts));
+                        KeyedParts parts = Objects.requireNonNull(arrival.parts);
+                        deliveries.add(offset, end, parts.stamped(result.appendTime(), environment.batches()));
                     } else if (!awaitsMembers) {
                         arrival.answer(result);
                     }
@@ -225,14 +290,7 @@ final class Carrier {
         Question(Arrival arrival, KeyedParts.Part part, long ticket, long mark) {
             this.arrival = arrival;
             this.part = part;
-            errand = new Carried.Errand(
-                    part.member().topic(),
-                    part.member().hash(),
-                    deliveries.stream,
-                    part.batch().length,
-                    ticket,
-                    mark,
-                    List.of());
+            errand = deliveries.errandFor(part.member(), part.batch().length, ticket, mark, List.of());
         }
 
         @Override

@@ -14,6 +14,7 @@ import io.cleave.core.topic.Topic;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** An incarnation's work for the partitions of carriers that it serves, or has lately served. */
@@ -85,6 +86,14 @@ public final class Carriers {
         }
         divider.step(heapBytes < MAX_HEAP_BYTES);
         return Math.min(wakeAt, courier.step(nowNanos));
+    }
+
+    /** What holds a carrier up here, in words for an operator. */
+    public Optional<String> trouble(long nowNanos) {
+        return busy.values().stream()
+                .flatMap(carrier -> carrier.trouble(nowNanos).stream())
+                .findFirst()
+                .or(() -> courier.trouble(nowNanos, errand -> "a carrier's records for the topic " + errand.member()));
     }
 
     public void abandon() {

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 
 /**
@@ -24,24 +25,33 @@ final class Deliveries {
 
     private static final class Batch {
         final long end;
+        final KeyedParts parts;
         final long heapBytes;
         int unconfirmed;
 
+        /** Why some part will never be in its member, or nothing. */
+        String obstacle = "";
+
         Batch(long end, KeyedParts parts) {
             this.end = end;
+            this.parts = parts;
             heapBytes = parts.heapBytes();
-            unconfirmed = parts.parts().size();
         }
     }
 
+    record Undeliverable(long offset, long end, String why) {}
+
     private record Queued(Carried.Piece piece, Batch batch) {}
 
-    final long stream;
+    private final CarrierCursor stream;
     private final Courier<Carried.Errand, Carried.Reply> courier;
     private final Queue<Batch> batches = new ArrayDeque<>();
 
     /** By member. The first of each one's pieces are on their way. */
     private final Map<PartitionRef, Queue<Queued>> unconfirmed = new HashMap<>();
+
+    /** Errands of earlier rounds are void. */
+    private int round;
 
     private long addedTo;
     private long deliveredTo;
@@ -49,7 +59,7 @@ final class Deliveries {
 
     Deliveries(CarrierCursor cursor, Courier<Carried.Errand, Carried.Reply> courier) {
         this.courier = courier;
-        stream = cursor.stream();
+        stream = cursor;
         addedTo = cursor.deliveredTo();
         deliveredTo = addedTo;
     }
@@ -62,20 +72,68 @@ final class Deliveries {
         return heapBytes;
     }
 
+    /** With no pieces it is a question. */
+    Carried.Errand errandFor(PartitionRef member, int bytes, long ticket, long mark, List<Carried.Piece> pieces) {
+        return new Carried.Errand(
+                member.topic(), member.hash(), stream.stream(), stream.lossVersion(), bytes, ticket, mark, pieces);
+    }
+
     void add(long offset, long end, KeyedParts parts) {
+        add(offset, new Batch(end, parts));
+    }
+
+    void addUndeliverable(long offset, long end, String why) {
+        Batch batch = new Batch(end, KeyedParts.refused(Outcome.NO_SUCH_TOPIC));
+        batch.obstacle = why;
+        add(offset, batch);
+    }
+
+    /** The batch at {@link #deliveredTo}, if that can't be delivered. Nothing after it counts until it has been {@linkplain #giveUp given up}. */
+    Optional<Undeliverable> undeliverable() {
+        Batch first = batches.peek();
+        return first == null || first.unconfirmed > 0
+                ? Optional.empty()
+                : Optional.of(new Undeliverable(deliveredTo, first.end, first.obstacle));
+    }
+
+    void giveUp() {
+        batches.element().obstacle = "";
+        advance();
+    }
+
+    /** A member may have lost what it has confirmed. */
+    void repeatAll() {
+        stop();
+        long offset = deliveredTo;
+        for (Batch batch : batches) {
+            enqueue(offset, batch);
+            offset = batch.end;
+        }
+    }
+
+    void stop() {
+        round++;
+        unconfirmed.clear();
+    }
+
+    private void add(long offset, Batch batch) {
         Invariant.check(offset == addedTo, "a carrier's batches are delivered out of order");
-        addedTo = end;
-        Batch batch = new Batch(end, parts);
+        addedTo = batch.end;
         batches.add(batch);
         heapBytes += batch.heapBytes;
-        for (KeyedParts.Part part : parts.parts()) {
+        enqueue(offset, batch);
+        advance();
+    }
+
+    private void enqueue(long offset, Batch batch) {
+        batch.unconfirmed = batch.parts.parts().size();
+        for (KeyedParts.Part part : batch.parts.parts()) {
             Queue<Queued> queue = unconfirmed.computeIfAbsent(part.member(), absent -> new ArrayDeque<>(1));
             queue.add(new Queued(new Carried.Piece(offset, part.records(), part.maxTimestamp(), part.batch()), batch));
             if (queue.size() == 1) {
                 send(part.member(), queue);
             }
         }
-        advance();
     }
 
     private void send(PartitionRef member, Queue<Queued> queue) {
@@ -86,7 +144,8 @@ final class Deliveries {
             pieces.add(piece);
             bytes += piece.batch().length;
         }
-        Carried.Errand errand = new Carried.Errand(member.topic(), member.hash(), stream, bytes, 0, 0, pieces);
+        Carried.Errand errand = errandFor(member, bytes, 0, 0, pieces);
+        int sentIn = round;
         courier.add(new Courier.Trip<>() {
             @Override
             public Carried.Errand errand() {
@@ -94,18 +153,26 @@ final class Deliveries {
             }
 
             @Override
+            public boolean isWanted() {
+                return sentIn == round;
+            }
+
+            @Override
             public boolean accepts(Carried.Reply reply) {
-                if (reply.outcome() == Outcome.OK) {
-                    confirmed(member, queue, pieces.size());
+                boolean isFinal = reply.outcome() == Outcome.OK || reply.outcome() == Outcome.NO_SUCH_TOPIC;
+                if (isFinal && isWanted()) {
+                    answered(member, queue, pieces.size(), reply.outcome() == Outcome.OK);
                 }
-                return reply.outcome() == Outcome.OK;
+                return isFinal;
             }
         });
     }
 
-    private void confirmed(PartitionRef member, Queue<Queued> queue, int pieces) {
+    private void answered(PartitionRef member, Queue<Queued> queue, int pieces, boolean areTaken) {
         for (int i = 0; i < pieces; i++) {
-            queue.remove().batch.unconfirmed--;
+            Batch batch = queue.remove().batch;
+            batch.unconfirmed--;
+            batch.obstacle = areTaken ? batch.obstacle : "their member " + member.topic() + " has been lost";
         }
         if (queue.isEmpty()) {
             unconfirmed.remove(member);
@@ -116,7 +183,9 @@ final class Deliveries {
     }
 
     private void advance() {
-        while (!batches.isEmpty() && batches.element().unconfirmed == 0) {
+        while (!batches.isEmpty()
+                && batches.element().unconfirmed == 0
+                && batches.element().obstacle.isEmpty()) {
             Batch batch = batches.remove();
             deliveredTo = batch.end;
             heapBytes -= batch.heapBytes;

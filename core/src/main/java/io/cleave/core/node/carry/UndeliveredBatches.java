@@ -8,7 +8,6 @@ import io.cleave.core.topic.KeyedParts;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.StoredBatch;
 import java.nio.ByteBuffer;
-import java.util.Optional;
 
 /** Delivers what a carrier partition's earlier owners stored beyond its cursor. */
 record UndeliveredBatches(PartitionRef carrier, Deliveries deliveries, NodeEnvironment environment)
@@ -26,14 +25,12 @@ record UndeliveredBatches(PartitionRef carrier, Deliveries deliveries, NodeEnvir
     }
 
     @Override
-    public void take(long offset, long end, Optional<KeyedParts> parts) {
-        if (parts.isEmpty()) {
-            environment
-                    .events()
-                    .accept(
-                            "offsets %d to %d of the carrier %s expired before their delivery was recorded. Those that were acknowledged had been delivered"
-                                    .formatted(offset, end - 1, carrier.label()));
-        }
-        deliveries.add(offset, end, parts.orElse(KeyedParts.refused(Outcome.NO_SUCH_TOPIC)));
+    public void take(long offset, long end, KeyedParts parts) {
+        deliveries.add(offset, end, parts);
+    }
+
+    @Override
+    public void doWithout(long offset, long end, String fate) {
+        deliveries.addUndeliverable(offset, end, "they " + fate);
     }
 }

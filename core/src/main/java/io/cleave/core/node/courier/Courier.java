@@ -12,14 +12,20 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers errands by the owners of their items, and repeats each until an owner has dealt with it. */
 public final class Courier<E, R> {
+    /** Whatever has waited for longer shows in the status. */
+    public static final long WORRYING_WAIT_NANOS = Duration.ofSeconds(10).toNanos();
+
     private static final long TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
     private static final long FIRST_PAUSE_NANOS = Duration.ofMillis(1).toNanos();
     private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(50).toNanos();
@@ -92,6 +98,11 @@ public final class Courier<E, R> {
     private long ringVersion;
     private long lastId;
 
+    /** The first errand to be repeated, until its item has dealt with any, or nothing is repeated any more. */
+    private @Nullable E watched;
+
+    private long watchedSinceNanos;
+
     public Courier(Kind<E, R> kind, OwnerState state, NodeEnvironment environment) {
         this.kind = kind;
         this.state = state;
@@ -134,6 +145,8 @@ public final class Courier<E, R> {
             R reply = replies.get(i);
             if (kind.isPutOff.test(reply) || !trip.accepts(reply)) {
                 pause(trip);
+            } else if (watched != null && kind.hash.applyAsLong(watched) == kind.hash.applyAsLong(trip.errand())) {
+                watched = null;
             }
         }
     }
@@ -152,6 +165,24 @@ public final class Courier<E, R> {
         long timeoutAtNanos =
                 sent.isEmpty() ? Long.MAX_VALUE : sent.values().iterator().next().untilNanos;
         return Math.min(timeoutAtNanos, paused.isEmpty() ? Long.MAX_VALUE : resumeAtNanos);
+    }
+
+    /** @param subject names an errand and its like, in the plural */
+    public Optional<String> trouble(long nowNanos, Function<E, String> subject) {
+        return Optional.ofNullable(watched)
+                .filter(errand -> nowNanos - watchedSinceNanos > WORRYING_WAIT_NANOS && isRepeating(nowNanos))
+                .map(errand ->
+                        "%s have waited for over 10 s for node %d, which can't be reached from there or puts them off"
+                                .formatted(
+                                        subject.apply(errand),
+                                        state.table()
+                                                .partitionOf(kind.hash.applyAsLong(errand))
+                                                .owner()
+                                                .node()));
+    }
+
+    private boolean isRepeating(long nowNanos) {
+        return nowNanos - resumeAtNanos < 4 * TIMEOUT_NANOS;
     }
 
     private void send(Link link, long nowNanos) {
@@ -191,6 +222,10 @@ public final class Courier<E, R> {
     private void pause(Trip<E, R> trip) {
         if (paused.isEmpty()) {
             long now = environment.clock().nanos();
+            if (watched == null || !isRepeating(now)) {
+                watched = trip.errand();
+                watchedSinceNanos = now;
+            }
             pauseNanos = now - resumeAtNanos > LONGEST_PAUSE_NANOS
                     ? FIRST_PAUSE_NANOS
                     : Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);

@@ -20,6 +20,9 @@ record Draft(List<Stretch> stretches, List<Fed.Span> spans, int records, long ma
     /** Of members' batches. Their records grow on the way, and should still fit into one batch of the feed. */
     static final int FULL_BYTES = 768 << 10;
 
+    /** What one may come to, however small its members' compressed batches are. */
+    static final int LARGEST_BYTES = BatchFormat.MAX_FILTERED_BYTES;
+
     /** One pass in log order reads them all. */
     static CompletableFuture<Draft> read(List<Stretch> stretches, NodeEnvironment environment) {
         LogReader logs = environment.logs();
@@ -30,10 +33,7 @@ record Draft(List<Stretch> stretches, List<Fed.Span> spans, int records, long ma
                 .thenComposeAsync(
                         all -> Futures.all(all, stretch -> stretch.locate(logs, room)), environment.background())
                 .thenCompose(runs -> BatchPass.read(logs, runs, room.get()))
-                .thenCompose(passed -> Futures.all(
-                        stretches,
-                        stretch -> stretch.dropUncommitted(logs, format)
-                                .thenCompose(left -> stretch.readAroundFailure(logs, format))))
+                .thenCompose(passed -> Futures.all(stretches, stretch -> stretch.finishReading(logs, format)))
                 .thenApplyAsync(done -> of(stretches, format.newFeedBatch(), wallMillis), environment.background());
     }
 

@@ -78,7 +78,7 @@ final class FeedPartition implements InheritedBatches.Heir<List<Fed.Span>> {
         cursorDueNanos = site.nanos() + CURSOR_INTERVAL_NANOS;
         rememberedFrom = cursor.deliveredTo();
         receiptedTo = rememberedFrom;
-        inherited = new InheritedBatches<>(topic, receiptedTo, site.environment(), this);
+        inherited = new InheritedBatches<>(topic, receiptedTo, site.state(), site.environment(), this);
     }
 
     /** For an offer of its cursor's loss version. */
@@ -122,15 +122,22 @@ final class FeedPartition implements InheritedBatches.Heir<List<Fed.Span>> {
     }
 
     @Override
-    public void take(long offset, long end, Optional<List<Fed.Span>> spans) {
-        if (spans.isEmpty()) {
-            site.environment()
-                    .events()
-                    .accept(
-                            "offsets %d to %d of the feed %s expired before their members were known to have receipts. A member that still has those records may repeat them"
-                                    .formatted(offset, end - 1, topic.ref().label()));
-        }
-        remember(end, spans.orElse(List.of()));
+    public void take(long offset, long end, List<Fed.Span> spans) {
+        remember(end, spans);
+    }
+
+    @Override
+    public void doWithout(long offset, long end, String fate) {
+        site.environment()
+                .events()
+                .accept(
+                        "offsets %d to %d of the feed %s %s, and their members may lack receipts. A member that still has those records may repeat them"
+                                .formatted(offset, end - 1, topic.ref().label(), fate));
+        remember(end, List.of());
+    }
+
+    Optional<String> trouble(long nowNanos) {
+        return inherited.trouble(nowNanos);
     }
 
     /** Whether this has been left behind by a move, a deletion or a loss. */

@@ -12,6 +12,7 @@ import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.Topic;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /** An incarnation's work for the partitions of feeds that it serves. */
 final class FeedPartitions {
@@ -73,6 +74,13 @@ final class FeedPartitions {
             }
         }
         return Math.min(wakeAt, courier.step(nowNanos));
+    }
+
+    Optional<String> trouble(long nowNanos) {
+        return busy.values().stream()
+                .flatMap(partition -> partition.trouble(nowNanos).stream())
+                .findFirst()
+                .or(() -> courier.trouble(nowNanos, receipt -> "a feed's receipts"));
     }
 
     private Carried.Reply serve(Fed.Offer offer, LocalPartition local) {

@@ -18,6 +18,10 @@ record FeedSite(OwnerState state, NodeEnvironment environment, RequestHandler ha
         return environment.clock().nanos();
     }
 
+    boolean maySweep() {
+        return !state.log.isOutOfSpace() && !handler.isStalled();
+    }
+
     long lossVersion() {
         return state.firstSettingsVersion();
     }

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /** Takes the records of this owner's members to one partition of their feed, with one offer under way at a time. */
@@ -21,10 +22,10 @@ final class Feeder {
 
     private static final long MISSING_FEED_INTERVAL_NANOS =
             Duration.ofSeconds(1).toNanos();
-    private static final long WORRYING_WAIT_NANOS = Duration.ofSeconds(10).toNanos();
+
     private static final int MAX_MEMBERS = 2048;
 
-    /** An unreadable member sits out for so many times as long as its turn took, so that the others have most of the time. */
+    /** An unreadable member sits out for so many times as long as its read took, so that the others have most of the time. */
     private static final int REST_FACTOR = 4;
 
     final UnfedQueue queue;
@@ -33,7 +34,9 @@ final class Feeder {
     private final Courier<Fed.Offer, Carried.Reply> courier;
     private final Feeders feeders;
     private long offeredBytes;
+    private long heapBytes;
     private long beganAtNanos;
+    private long readingNanos;
     private long dueAtNanos = Long.MIN_VALUE;
 
     /** The highest that the feed's partition has told it. */
@@ -58,6 +61,11 @@ final class Feeder {
         return offeredBytes;
     }
 
+    /** Unlike {@link #offeredBytes}, it counts a draft at its largest from when that is begun until it is built. */
+    long heapBytes() {
+        return heapBytes;
+    }
+
     boolean isIdle() {
         return queue.places().isEmpty() && !queue.feedIsMissing();
     }
@@ -75,10 +83,9 @@ final class Feeder {
         dueAtNanos = nowNanos + (queue.feedIsMissing() ? MISSING_FEED_INTERVAL_NANOS : INTERVAL_NANOS);
         List<Stretch> stretches = choose(nowNanos);
         if (queue.feedIsMissing()) {
-            // No feed takes it, but one that exists says so.
-            send(Draft.EMPTY, -1);
+            askWhetherFeedExists();
         } else if (!stretches.isEmpty()) {
-            vouch(known -> read(stretches, known));
+            vouch(known -> feeders.whenHeapHasRoom(() -> read(stretches, known)));
         }
         return queue.feedIsMissing() || !stretches.isEmpty();
     }
@@ -94,7 +101,7 @@ final class Feeder {
         }
         return queue.places().stream()
                 .findFirst()
-                .filter(place -> nowNanos - place.sinceNanos > WORRYING_WAIT_NANOS)
+                .filter(place -> nowNanos - place.sinceNanos > Courier.WORRYING_WAIT_NANOS)
                 .map(place -> "records have waited for over 10 s to be copied to the feed " + queue.feed.label());
     }
 
@@ -105,9 +112,12 @@ final class Feeder {
         for (UnfedQueue.Place place : queue.places()) {
             Topic topic = site.state().served(place.hash);
             FedOffset fed = topic == null ? null : FedOffset.of(topic, queue.feed.life());
-            Stretch stretch = topic == null || fed == null || nowNanos < place.restsUntilNanos
+            Stretch stretch = topic == null
+                            || fed == null
+                            || nowNanos < place.restsUntilNanos
+                            || site.state().unfed.newcomers.contains(topic)
                     ? null
-                    : new Stretch(place, topic, fed);
+                    : new Stretch(place, topic, fed, site.lossVersion() > 0);
             if (stretch == null || stretch.isEmpty()) {
                 passed.add(place);
             } else {
@@ -133,25 +143,58 @@ final class Feeder {
     }
 
     private void read(List<Stretch> stretches, long known) {
+        if (isAbandoned) {
+            return;
+        }
+        heapBytes = Draft.LARGEST_BYTES;
+        long readAtNanos = site.nanos();
         NodeEnvironment environment = site.environment();
         Draft.read(stretches, environment)
                 .whenCompleteAsync(
                         (draft, failure) -> {
+                            readingNanos = site.nanos() - readAtNanos;
                             if (failure != null) {
                                 stretches.forEach(stretch -> stretch.failed(failure));
                                 end(stretches);
-                            } else if (draft.records() == 0) {
-                                taken(draft);
+                            } else if (stretches.stream().anyMatch(each -> each.mayBeMistaken(site.state()))) {
+                                end(stretches);
+                            } else if (stretches.stream().anyMatch(Stretch::passesOverRecords)) {
+                                // An heir's rewrite may have moved them, too.
+                                vouch(later -> offer(draft, known));
                             } else {
-                                send(draft, known);
+                                offer(draft, known);
                             }
                         },
                         environment.mailbox());
     }
 
+    private void offer(Draft draft, long known) {
+        if (draft.records() == 0) {
+            taken(draft);
+        } else {
+            send(draft, known);
+        }
+    }
+
     private void send(Draft draft, long known) {
-        Fed.Offer offer = draft.offerTo(queue.feed, site.lossVersion(), known);
+        send(draft.offerTo(queue.feed, site.lossVersion(), known), reply -> answered(draft, reply));
+    }
+
+    /** Only partition 0 can tell, since it has any other made anew after a loss. No feed takes this offer. */
+    private void askWhetherFeedExists() {
+        send(Draft.EMPTY.offerTo(queue.feed.sibling(0), site.lossVersion(), -1), reply -> {
+            boolean isMissing = reply.outcome() == Outcome.NO_SUCH_TOPIC;
+            if (queue.feedIsMissing() && !isMissing) {
+                feeders.sweepAgain();
+            }
+            queue.setFeedIsMissing(isMissing);
+            end(List.of());
+        });
+    }
+
+    private void send(Fed.Offer offer, Consumer<Carried.Reply> answer) {
         offeredBytes = offer.batch().length;
+        heapBytes = offeredBytes;
         courier.add(new Courier.Trip<>() {
             @Override
             public Fed.Offer errand() {
@@ -165,7 +208,7 @@ final class Feeder {
 
             @Override
             public boolean accepts(Carried.Reply reply) {
-                answered(draft, reply);
+                answer.accept(reply);
                 return true;
             }
         });
@@ -173,10 +216,7 @@ final class Feeder {
 
     private void answered(Draft draft, Carried.Reply reply) {
         receiptedTo = Math.max(receiptedTo, reply.ticket());
-        if (queue.feedIsMissing() && reply.outcome() != Outcome.NO_SUCH_TOPIC) {
-            feeders.sweepAgain();
-        }
-        queue.setFeedIsMissing(reply.outcome() == Outcome.NO_SUCH_TOPIC);
+
         List<Stretch> stretches = draft.stretches();
         if (reply.outcome() == Outcome.OK) {
             taken(draft);
@@ -184,8 +224,10 @@ final class Feeder {
                 && !stretches.isEmpty()
                 && stretches.stream().allMatch(each -> each.isCurrent(site.state()))) {
             vouch(known -> send(draft, known));
+        } else if (reply.outcome() == Outcome.NO_SUCH_TOPIC) {
+            askWhetherFeedExists();
         } else {
-            end(queue.feedIsMissing() ? List.of() : stretches);
+            end(stretches);
         }
     }
 
@@ -204,6 +246,7 @@ final class Feeder {
         if (isAbandoned) {
             return;
         }
+        heapBytes = 0;
         long now = site.nanos();
         for (Stretch stretch : stretches) {
             Throwable failure = stretch.failure();
@@ -219,9 +262,9 @@ final class Feeder {
     }
 
     private void setAside(Stretch stretch, Throwable failure, long nowNanos) {
-        boolean hasFailedBefore = stretch.place.restsUntilNanos > beganAtNanos - WORRYING_WAIT_NANOS;
+        boolean hasFailedBefore = stretch.place.restsUntilNanos > beganAtNanos - Courier.WORRYING_WAIT_NANOS;
         stretch.place.restsUntilNanos =
-                nowNanos + (hasFailedBefore ? REST_FACTOR * (nowNanos - beganAtNanos + INTERVAL_NANOS) : 0);
+                nowNanos + (hasFailedBefore ? REST_FACTOR * (readingNanos + INTERVAL_NANOS) : 0);
         if (hasFailedBefore) {
             unreadableUntilNanos =
                     stretch.place.restsUntilNanos + 2 * (nowNanos - beganAtNanos) + MISSING_FEED_INTERVAL_NANOS;

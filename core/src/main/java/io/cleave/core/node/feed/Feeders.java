@@ -13,12 +13,13 @@ import io.cleave.core.topic.FedOffset;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.Topic;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** An incarnation's work for the members that it serves: it offers their records to their feeds, and takes the receipts. */
@@ -34,13 +35,14 @@ final class Feeders {
 
     private static final int TOPICS_PER_SWEEP_STEP = 1024;
     private static final long SWEEP_REST_NANOS = Duration.ofMillis(1).toNanos() / 2;
-    private static final long TROUBLE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final FeedSite site;
     private final UnfedMembers unfed;
     private final Courier<Fed.Offer, Carried.Reply> courier;
     private final ErrandServer<Fed.Receipt, Carried.Reply> receipts;
     private final ServedSweep<Integer> sweep;
+    private final Enrolment enrolment;
+    private final Queue<Runnable> awaitingHeap = new ArrayDeque<>();
 
     /** An idle one is kept for what it has heard from its feed. */
     private final Map<UnfedQueue, Feeder> feeders = new HashMap<>();
@@ -52,8 +54,6 @@ final class Feeders {
     private int generation;
     private int sweeps;
     private long sweepAtNanos = Long.MIN_VALUE;
-    private long troubleDueNanos = Long.MIN_VALUE;
-    private String trouble = "";
 
     Feeders(FeedSite site) {
         this.site = site;
@@ -66,6 +66,7 @@ final class Feeders {
                 FeedSite.ASK_AGAIN,
                 (receipt, local) -> take(receipt));
         sweep = new ServedSweep<>(site.state(), TOPICS_PER_SWEEP_STEP, topic -> unfed.lookAt(topic, sweepAtNanos));
+        enrolment = new Enrolment(site);
     }
 
     void receive(Address from, Fed.Receipts message) {
@@ -84,22 +85,20 @@ final class Feeders {
             feeders.clear();
             waiting.clear();
             offering.clear();
-            trouble = "";
+            awaitingHeap.clear();
         }
         courier.tableChanged();
-    }
-
-    /** What holds a feed up here, in words for an operator, or nothing. */
-    String trouble() {
-        return trouble;
     }
 
     /** Returns when to be called again. */
     long step(long nowNanos) {
         if (!unfed.hasFeeds()) {
+            unfed.newcomers.clear();
+            awaitingHeap.clear();
             return courier.step(nowNanos);
         }
-        long wakeAt = stepSweep(nowNanos);
+        long wakeAt = Math.min(stepSweep(nowNanos), enrolment.step(nowNanos));
+        beginDrafts();
         for (UnfedQueue queue : unfed.woken) {
             Feeder feeder = feeders.computeIfAbsent(queue, absent -> new Feeder(queue, site, courier, this));
             if (!offering.contains(feeder)) {
@@ -108,11 +107,22 @@ final class Feeders {
         }
         unfed.woken.clear();
         wakeAt = Math.min(wakeAt, beginOffers(nowNanos));
-        if (nowNanos >= troubleDueNanos) {
-            troubleDueNanos = nowNanos + TROUBLE_INTERVAL_NANOS;
-            trouble = findTrouble(nowNanos);
-        }
+
         return Math.min(wakeAt, courier.step(nowNanos));
+    }
+
+    /** The task begins a draft. */
+    void whenHeapHasRoom(Runnable task) {
+        awaitingHeap.add(task);
+    }
+
+    private void beginDrafts() {
+        long bytes = awaitingHeap.isEmpty()
+                ? 0
+                : offering.stream().mapToLong(Feeder::heapBytes).sum();
+        for (; bytes < MAX_OFFERED_BYTES && !awaitingHeap.isEmpty(); bytes += Draft.LARGEST_BYTES) {
+            awaitingHeap.remove().run();
+        }
     }
 
     void offerEnded(Feeder feeder) {
@@ -149,8 +159,7 @@ final class Feeders {
             return sweepAtNanos;
         }
         sweepAtNanos = nowNanos;
-        if (site.state().log.isOutOfSpace()
-                || site.handler().isStalled()
+        if (!site.maySweep()
                 || places(waiting) + places(offering) > MAX_SWEPT_PLACES
                 || !sweep.step(sweeps, nowNanos)) {
             return Long.MAX_VALUE;
@@ -188,13 +197,13 @@ final class Feeders {
         return wakeAt;
     }
 
-    private String findTrouble(long nowNanos) {
+    Stream<String> trouble(long nowNanos) {
         Stream<String> refusal = unfed.heldBack().stream()
                 .map(family -> "appends under '%s' are refused, since their feed is too far behind"
                         .formatted(family.prefix()));
         Stream<String> cause = Stream.concat(offering.stream(), waiting.stream())
                 .flatMap(feeder -> feeder.trouble(nowNanos).stream())
                 .limit(1);
-        return Stream.concat(refusal, cause).collect(Collectors.joining("; "));
+        return Stream.concat(refusal, cause);
     }
 }

@@ -8,6 +8,7 @@ import io.cleave.core.protocol.Carried;
 import io.cleave.core.protocol.Fed;
 import io.cleave.core.ring.Address;
 import io.cleave.core.topic.Topic;
+import java.util.stream.Stream;
 
 /** An incarnation's work at both ends of families' feeds. */
 public final class Feeds {
@@ -42,8 +43,9 @@ public final class Feeds {
         partitions.tableChanged();
     }
 
-    public String trouble() {
-        return feeders.trouble();
+    /** What holds a feed up here, in words for an operator. */
+    public Stream<String> trouble(long nowNanos) {
+        return Stream.concat(feeders.trouble(nowNanos), partitions.trouble(nowNanos).stream());
     }
 
     /** Returns when to be called again. */

@@ -1,8 +1,6 @@
 package io.cleave.core.node.feed;
 
-import io.cleave.core.log.Expired;
 import io.cleave.core.log.LogReader;
-import io.cleave.core.log.LostEntryException;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.node.state.UnfedQueue;
 import io.cleave.core.protocol.Fed;
@@ -14,7 +12,8 @@ import io.cleave.core.topic.BatchPass;
 import io.cleave.core.topic.CopiedBatches;
 import io.cleave.core.topic.FedOffset;
 import io.cleave.core.topic.FeedBatch;
-import io.cleave.core.topic.KeptView;
+import io.cleave.core.topic.OwedRecords;
+import io.cleave.core.topic.Reading;
 import io.cleave.core.topic.StoredBatch;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicView;
@@ -35,12 +34,8 @@ final class Stretch {
     private final Topic topic;
     private final FedOffset fed;
     private final long from;
-    private final long owedFrom;
-
-    /** Trims, a topic's own retention and compaction leave records in the logs, so none of them need wait for the feed. */
+    private final OwedRecords owed;
     private final TopicView logged;
-
-    private final KeptView kept;
     private final List<StoredBatch> batches = new ArrayList<>(1);
 
     /** What lies before it has gone. */
@@ -52,17 +47,17 @@ final class Stretch {
     private long to;
     private long readBytes;
     private long copiedBytes;
+    private boolean passesOverRecords;
     private @Nullable Throwable failure;
 
-    Stretch(UnfedQueue.Place place, Topic topic, FedOffset fed) {
+    Stretch(UnfedQueue.Place place, Topic topic, FedOffset fed, boolean hasHadLosses) {
         this.place = place;
         this.topic = topic;
         this.fed = fed;
         member = topic.ref();
         from = fed.fedTo();
-        owedFrom = fed.owedFrom();
-        logged = topic.untrimmedView();
-        kept = topic.keptView();
+        owed = new OwedRecords(topic, fed.owedFrom(), hasHadLosses);
+        logged = owed.logged();
         readFrom = from;
         readTo = from;
         to = from;
@@ -79,6 +74,15 @@ final class Stretch {
 
     boolean isCurrent(OwnerState state) {
         return state.served(member.hash()) == topic && fed.fedTo() == from;
+    }
+
+    boolean passesOverRecords() {
+        return passesOverRecords;
+    }
+
+    /** Whether records that it has found gone may only have been moved. */
+    boolean mayBeMistaken(OwnerState state) {
+        return passesOverRecords && !(state.served(member.hash()) == topic && owed.isCurrent());
     }
 
     boolean hasAdvanced() {
@@ -120,6 +124,9 @@ final class Stretch {
             }
         };
         double bytesPerRecord = (double) logged.bytesAppended() / logged.end();
+        if (owed.isOnlyInArchive(from)) {
+            return CompletableFuture.completedFuture(new BatchPass.Run(List.of(), bytesPerRecord, 0, receiver));
+        }
         return logged.locate(
                         logs,
                         from,
@@ -132,68 +139,41 @@ final class Stretch {
                 .thenApply(places -> new BatchPass.Run(places, bytesPerRecord, Draft.FULL_BYTES, receiver));
     }
 
-    CompletableFuture<Void> dropUncommitted(LogReader logs, BatchFormat format) {
-        for (StoredBatch batch : batches) {
-            if (format.isMarker(batch)
-                    || format.transactionalProducerOf(batch) != Append.NO_PRODUCER
-                    || batch.end() > logged.stable()) {
-                return keepCommitted(logged, List.copyOf(batches), logs, format).exceptionally(cause -> {
-                    failure = cause;
-                    return null;
-                });
-            }
-        }
-        readTo = batches.isEmpty() ? readTo : batches.get(batches.size() - 1).end();
-        return CompletableFuture.completedFuture(null);
-    }
-
-    private CompletableFuture<Void> keepCommitted(
-            TopicView view, List<StoredBatch> read, LogReader logs, BatchFormat format) {
-        batches.clear();
-        List<StoredBatch> decided =
-                read.stream().filter(batch -> batch.end() <= view.stable()).toList();
-        return view.committedAmong(logs, format, decided).thenAccept(committed -> {
-            batches.addAll(committed);
-            readTo =
-                    decided.isEmpty() ? readTo : decided.get(decided.size() - 1).end();
-        });
-    }
-
-    /** Only a failure that is final lets it pass over records. */
-    CompletableFuture<Void> readAroundFailure(LogReader logs, BatchFormat format) {
+    /** The shared pass gives only plain batches that the logs have. Anything else takes a read of its own. */
+    CompletableFuture<Void> finishReading(LogReader logs, BatchFormat format) {
         Throwable cause = failure;
-        if (cause == null || !(Expired.caused(cause) || LostEntryException.costsRecords(cause))) {
+        boolean isSettled = cause != null
+                ? !OwedRecords.isFinal(cause)
+                : !owed.isOnlyInArchive(from) && batches.stream().allMatch(batch -> isPlain(batch, format));
+        if (isSettled) {
+            readTo = batches.isEmpty() ? from : batches.get(batches.size() - 1).end();
             return CompletableFuture.completedFuture(null);
         }
-        CompletableFuture<Long> nextLogged = Expired.caused(cause)
-                ? logged.start(logs)
-                : kept.endOfLoss(logs, from, LostEntryException::costsRecords);
-        return nextLogged
-                .thenCompose(next -> readArchiveBefore(next, logs, format))
-                .handle((done, thrown) -> {
-                    failure = thrown != null ? thrown : batches.isEmpty() && readTo <= from ? cause : null;
-                    return null;
-                });
+        batches.clear();
+        return owed.read(logs, format, from, (int) Math.min(Math.max(readBytes, estimatedBytes()), Draft.FULL_BYTES))
+                .thenAccept(this::take);
     }
 
-    private CompletableFuture<Void> readArchiveBefore(long nextLogged, LogReader logs, BatchFormat format) {
-        long first = Math.max(from, kept.deletedBefore());
-        if (first >= Math.min(nextLogged, kept.archive().archivedTo())) {
-            readFrom = Math.max(from, nextLogged);
-            readTo = readFrom;
-            return CompletableFuture.completedFuture(null);
-        }
-        return kept.read(logs, first, (int) Math.min(estimatedBytes(), Draft.FULL_BYTES))
-                .thenCompose(found -> keepCommitted(kept, found, logs, format).thenRun(() -> {
-                    readFrom = first;
-                    readTo = found.isEmpty() ? kept.archive().archivedTo() : Math.max(first, readTo);
-                }));
+    private boolean isPlain(StoredBatch batch, BatchFormat format) {
+        return !format.isMarker(batch)
+                && format.transactionalProducerOf(batch) == Append.NO_PRODUCER
+                && batch.end() <= logged.stable();
+    }
+
+    private void take(Reading found) {
+        passesOverRecords = switch (found.kind()) {
+            case EXPIRED, LOST -> true;
+            case RECORDS, COMPACTED, TRY_AGAIN -> false;
+        };
+        failure = found.failure();
+        batches.addAll(found.batches());
+        readTo = found.end();
+        readFrom = passesOverRecords ? readTo : from;
     }
 
     /** Returns false if the feed's batch is full. */
     boolean copyInto(FeedBatch feed, long wallMillis) {
-        long missingFrom = Math.max(from, owedFrom);
-        if (missingFrom < readFrom && !feed.addGap(member, missingFrom, readFrom, wallMillis)) {
+        if (from < readFrom && !feed.addGap(member, from, readFrom, wallMillis)) {
             return false;
         }
         to = readFrom;

@@ -245,7 +245,9 @@ public final class Keeper {
         return new RewritePlan.Pass(
                 compaction.oldEnoughBefore(),
                 compaction.tombstonesGoBefore(),
-                topic.settings().retentionBytes(),
+                state.unfed.awaitsOldRecords(topic)
+                        ? TopicSettings.UNLIMITED
+                        : topic.settings().retentionBytes(),
                 environment.random().nextLong());
     }
 

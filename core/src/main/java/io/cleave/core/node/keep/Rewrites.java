@@ -168,6 +168,7 @@ final class Rewrites {
                         if (!isCurrent()) {
                             return null;
                         }
+                        state.unfed.enrol(topic);
                         topic.deleteBefore(start);
                         topic.keepWith(rewritten);
                         archive = topic.archive();

@@ -148,7 +148,7 @@ final class RoundSweep {
     }
 
     private boolean mayNeedEntries(Topic topic) {
-        return topic.mayHaveRecords() && (topic.archive() != null || keeping.mustKeep(topic.settings()));
+        return topic.heldFrom() < topic.end() && (topic.archive() != null || keeping.mustKeep(topic.settings()));
     }
 
     private void check() {

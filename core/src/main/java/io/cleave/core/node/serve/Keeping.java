@@ -78,7 +78,7 @@ public final class Keeping {
     /** For admitted settings. A topic without records has nothing to secure. It must then be written whole. */
     void configure(Topic topic, TopicSettings settings) {
         topic.configure(settings);
-        if (standingOf(topic) == RewritePlan.Standing.NEW && !topic.mayHaveRecords() && demandGate()) {
+        if (standingOf(topic) == RewritePlan.Standing.NEW && topic.heldFrom() == topic.end() && demandGate()) {
             topic.keepWith(Archive.empty(state.table().tableEpoch()));
         }
     }

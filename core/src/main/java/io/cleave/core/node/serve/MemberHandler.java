@@ -63,6 +63,10 @@ public final class MemberHandler {
     }
 
     private Carried.Reply promise(Carried.Errand errand, PartitionRef member, @Nullable Topic found, long epoch) {
+        if (predatesALoss(errand)) {
+            // A new mark would make the pieces that were promised before the loss pass for repeats.
+            return ASK_AGAIN;
+        }
         if (state.unfed.holdsBack(member.topic())) {
             return Carried.Reply.of(Outcome.FEED_LAGS);
         }
@@ -82,7 +86,7 @@ public final class MemberHandler {
             Topic topic = found == null ? store.newLife(member) : found;
             // No carrier exists below this level, though this node's table may lag.
             state.log.raiseFormatLevel(FormatLevel.THIRD);
-            CarrierMarks.set(topic, errand.stream(), errand.mark());
+            CarrierMarks.begin(topic, errand.stream(), errand.mark());
             store.replaceWith(topic);
         }
         return Carried.Reply.of(admitted);
@@ -102,13 +106,24 @@ public final class MemberHandler {
         if (errand.bytes() > topic.settings().maxMessageBytes()) {
             return Outcome.TOO_LARGE;
         }
-        boolean lacksRoom = CarrierMarks.of(topic, errand.stream()) == CarrierMarks.NONE
-                && (CarrierMarks.areFull(topic) || !store.hasRoomForPromisedPartition());
-        return lacksRoom ? Outcome.TOO_MANY_PRODUCERS : Outcome.OK;
+        if (CarrierMarks.of(topic, errand.stream()) != CarrierMarks.NONE) {
+            return Outcome.OK;
+        }
+        if (CarrierMarks.areFull(topic)) {
+            return Outcome.TOO_MANY_TOPICS;
+        }
+        return store.hasRoomForPromisedPartition() ? Outcome.OK : Outcome.TOO_MANY_PRODUCERS;
     }
 
-    /** Without a mark, the life that gave the promise has been deleted, and the pieces go with it. */
+    private boolean predatesALoss(Carried.Errand errand) {
+        return errand.lossVersion() >= 0 && errand.lossVersion() < state.firstSettingsVersion();
+    }
+
+    /** Without a mark, the life that gave the promise has been deleted, and the pieces go with it. After a loss it may have been lost instead. */
     private Carried.Reply take(Carried.Errand errand, @Nullable Topic topic, LocalPartition local) {
+        if (predatesALoss(errand) && (topic == null || CarrierMarks.of(topic, errand.stream()) == CarrierMarks.NONE)) {
+            return Carried.Reply.of(Outcome.NO_SUCH_TOPIC);
+        }
         for (Carried.Piece piece : errand.pieces()) {
             if (topic == null || piece.offset() < CarrierMarks.of(topic, errand.stream())) {
                 continue;

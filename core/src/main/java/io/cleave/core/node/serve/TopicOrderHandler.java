@@ -196,7 +196,8 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
         if (target <= partitioning.count() || target < partitioning.target()) {
             return Outcome.ALREADY_EXISTS;
         }
-        if (topic.settings().isFeed()) {
+        // Either would move a member to another partition, where its later records could overtake the earlier ones.
+        if (!topic.settings().mayBeMember()) {
             return Outcome.IS_FEED;
         }
         Outcome admitted = store.admit(topic.ref(), target - partitioning.target());
@@ -217,12 +218,17 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
         if (topic.partition() == 0) {
             tickets.deleted(topic.hash());
         }
-        if (topic.partitioning().target() == 1 && !state.unfed.owes(topic)) {
+        if (!awaitsFeed(topic) && topic.partitioning().target() == 1) {
             store.replaceWith(topic.tombstone());
             return Outcome.OK;
         }
         repartition(topic, topic.partitioning().beingDeleted());
         return Outcome.PENDING;
+    }
+
+    private boolean awaitsFeed(Topic doomed) {
+        state.unfed.lookAt(doomed, environment.clock().nanos());
+        return state.unfed.owes(doomed);
     }
 
     private void repartition(Topic topic, Partitioning changed) {
@@ -324,7 +330,7 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
     @Override
     public void store(Topic changed) {
         // The driver tries again in its next round.
-        if (!changed.isDeleted() || !state.unfed.owes(Objects.requireNonNull(state.topics.get(changed.hash())))) {
+        if (!changed.isDeleted() || !awaitsFeed(Objects.requireNonNull(state.topics.get(changed.hash())))) {
             store.replaceWith(changed);
         }
     }

@@ -77,6 +77,9 @@ public final class TopicTrimmer {
     /** For a topic that is served here. On full disks it writes only a kept topic's new start, since nothing else frees space. */
     public void applyRetention(Topic topic, long nowNanos, long wallMillis) {
         long start = topic.start();
+        if (mayTrim(topic)) {
+            state.unfed.enrol(topic);
+        }
         if (mayTrim(topic)
                 && (!store.keeping.retentionMayHaveChanged()
                         || topic.settings().values().containsKey(TopicSetting.RETENTION_MS))
@@ -84,6 +87,7 @@ public final class TopicTrimmer {
                 && (!state.log.isOutOfSpace() || topic.start() > start)) {
             store.replaceWith(topic);
         }
+        state.unfed.letGoIfUnfed(topic);
     }
 
     private boolean mayTrim(Topic topic) {
@@ -97,7 +101,9 @@ public final class TopicTrimmer {
         if (!mayTrim(topic)) {
             return new TopicStateResult(Outcome.DISK_FULL, null);
         }
+        state.unfed.enrol(topic);
         if (topic.deleteBefore(deletion.beforeOffset())) {
+            state.unfed.letGoIfUnfed(topic);
             store.replaceWith(topic);
         }
         return new TopicStateResult(Outcome.OK, topic.view());

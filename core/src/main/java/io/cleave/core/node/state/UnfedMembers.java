@@ -1,5 +1,6 @@
 package io.cleave.core.node.state;
 
+import io.cleave.core.archive.Archive;
 import io.cleave.core.lifecycle.Losses;
 import io.cleave.core.table.Family;
 import io.cleave.core.table.Table;
@@ -47,6 +48,9 @@ public final class UnfedMembers {
     /** Those that were empty and have got a member. The caller takes them out. */
     public final Set<UnfedQueue> woken = new LinkedHashSet<>();
 
+    /** Members that had records when they were enrolled. They aren't fed until the caller has found their starts, and taken them out. */
+    public final Set<Topic> newcomers = new LinkedHashSet<>();
+
     private final OwnerState state;
     private List<Feed> feeds = List.of();
     private int generation;
@@ -80,7 +84,6 @@ public final class UnfedMembers {
     public void appending(Topic topic, int bytes, long nowNanos) {
         Feed feed = feedOf(topic);
         if (feed != null) {
-            enrolled(topic, feed);
             enqueue(topic, feed, bytes, nowNanos);
         }
     }
@@ -93,7 +96,31 @@ public final class UnfedMembers {
         }
     }
 
-    /** Whether its deletion must wait. */
+    /** For any topic that is served here, before it loses records. */
+    public void enrol(Topic topic) {
+        Feed feed = topic.end() == 0 ? null : feedOf(topic);
+        if (feed != null) {
+            enrolled(topic, feed);
+        }
+    }
+
+    /** For any topic that is served here, after it may have lost records. */
+    public void letGoIfUnfed(Topic topic) {
+        Feed feed = feedOf(topic);
+        if ((feed == null || feed.queueOf(topic).feedIsMissing()) && FedOffset.letGo(topic, state.log)) {
+            state.topics.put(topic, state.log.stamp());
+        }
+    }
+
+    /** Whether its feed lacks records that are in its archive, or that are older than the feed. */
+    public boolean awaitsOldRecords(Topic topic) {
+        Feed feed = feedOf(topic);
+        FedOffset fed = feed == null || feed.queueOf(topic).feedIsMissing() ? null : enrolled(topic, feed);
+        Archive archive = topic.archive();
+        return fed != null && fed.fedTo() < Math.max(fed.owedFrom(), archive == null ? 0 : archive.archivedTo());
+    }
+
+    /** For a topic that has been {@linkplain #lookAt looked at}: whether its deletion must wait. */
     public boolean owes(Topic topic) {
         Feed feed = feedOf(topic);
         FedOffset fed = feed == null ? null : FedOffset.of(topic, feed.life);
@@ -130,18 +157,24 @@ public final class UnfedMembers {
         FedOffset fed = FedOffset.of(topic, feed.life);
         if (fed == null) {
             fed = FedOffset.enrol(topic, feed.life, state.log);
+            if (topic.mayHaveRecords()) {
+                newcomers.add(topic);
+            }
             state.topics.put(topic, state.log.stamp());
         }
         return fed;
     }
 
     private void enqueue(Topic topic, Feed feed, int bytes, long nowNanos) {
+        FedOffset fed = enrolled(topic, feed);
         UnfedQueue queue = feed.queueOf(topic);
         if (queue.places().isEmpty()) {
             woken.add(queue);
         }
         if (!queue.feedIsMissing()) {
-            queue.add(topic.hash(), bytes, nowNanos);
+            // An earlier owner, or an earlier table's queues, may have counted a backlog.
+            long earlier = fed.fedTo() == topic.end() || queue.has(topic.hash()) ? 0 : fed.estimatedBacklogBytes(topic);
+            queue.add(topic.hash(), earlier + bytes, nowNanos);
         }
     }
 }

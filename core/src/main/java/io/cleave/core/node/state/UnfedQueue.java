@@ -43,6 +43,10 @@ public final class UnfedQueue {
         return places.values();
     }
 
+    boolean has(long hash) {
+        return places.containsKey(hash);
+    }
+
     /** A member that has a place keeps it. */
     public Place add(long hash, long appendedBytes, long nowNanos) {
         Place place = places.get(hash);

@@ -98,7 +98,8 @@ public final class KafkaFeedBatch implements FeedBatch {
         ByteBuffer smaller = Batches.withRecords(
                 Batches.bare(0).putShort(Batches.ATTRIBUTES, codec),
                 ByteBuffer.wrap(Arrays.copyOfRange(bytes.buffer().array(), Batches.RECORDS, bytes.position())));
-        if (smaller.limit() <= BatchFormat.MAX_FILTERED_BYTES) {
+        if (smaller.limit() <= BatchFormat.MAX_FILTERED_BYTES
+                && bytes.position() - Batches.RECORDS <= Batches.MAX_INFLATED_BYTES) {
             compressed = smaller;
         } else {
             bytes.position(Batches.RECORDS);

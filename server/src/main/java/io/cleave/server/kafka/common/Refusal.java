@@ -40,8 +40,9 @@ public record Refusal(Errors error, String message) {
             new Refusal(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, "the producer's previous batch isn't stored");
     private static final Refusal OLD_DUPLICATE =
             new Refusal(Errors.DUPLICATE_SEQUENCE_NUMBER, "the batch was stored earlier");
-    private static final Refusal STALE_PRODUCER =
-            new Refusal(Errors.INVALID_PRODUCER_EPOCH, "the producer has since written with a newer epoch");
+    private static final Refusal STALE_PRODUCER = new Refusal(
+            Errors.INVALID_PRODUCER_EPOCH,
+            "the producer has since written with a newer epoch, or a carrier couldn't deliver one of its batches");
     private static final Refusal UNKNOWN_PRODUCER =
             new Refusal(Errors.UNKNOWN_PRODUCER_ID, "the topic doesn't remember this producer; raise its epoch");
 
@@ -65,7 +66,7 @@ public record Refusal(Errors error, String message) {
             "the feed of the topic's family is too far behind; nothing was stored. Appends resume when it has caught up");
     private static final Refusal IS_FEED = new Refusal(
             Errors.POLICY_VIOLATION,
-            "the topic is a feed, which takes only copies of its family's records, and no further partitions");
+            "a feed takes only copies of its family's records, and neither a feed nor a carrier takes further partitions");
     private static final Refusal KEY_MISSING =
             new Refusal(Errors.INVALID_RECORD, "the topic is compacted, so every record needs a key");
     private static final Refusal NOT_IN_TRANSACTION = new Refusal(

@@ -1,0 +1,90 @@
+package io.cleave.core.node.feed;
+
+import io.cleave.core.Futures;
+import io.cleave.core.archive.Archive;
+import io.cleave.core.node.state.NodeEnvironment;
+import io.cleave.core.node.state.ServedSweep;
+import io.cleave.core.node.state.UnfedMembers;
+import io.cleave.core.topic.FedOffset;
+import io.cleave.core.topic.Topic;
+import io.cleave.core.topic.TopicView;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Enrols every member as soon as its feed is declared, however far behind the feed is, and finds where its records begin. So
+ * what had expired before the declaration is passed over in silence, and any later gap gets a notice.
+ */
+final class Enrolment {
+    private static final int MEMBERS_PER_STEP = 1024;
+    private static final long REST_NANOS = Duration.ofMillis(1).toNanos();
+
+    private record Newcomer(Topic topic, @Nullable Archive archive, TopicView view) {}
+
+    private final FeedSite site;
+    private final UnfedMembers unfed;
+    private final ServedSweep<Integer> sweep;
+    private long sweepAtNanos = Long.MIN_VALUE;
+    private boolean isFindingStarts;
+
+    Enrolment(FeedSite site) {
+        this.site = site;
+        unfed = site.state().unfed;
+        sweep = new ServedSweep<>(site.state(), MEMBERS_PER_STEP, unfed::enrol);
+    }
+
+    /** Returns when to be called again. */
+    long step(long nowNanos) {
+        if (nowNanos >= sweepAtNanos
+                && site.maySweep()
+                && unfed.newcomers.size() < 2 * MEMBERS_PER_STEP
+                && sweep.step(unfed.generation(), nowNanos)) {
+            sweepAtNanos = site.nanos() + REST_NANOS;
+        }
+        if (!isFindingStarts && !unfed.newcomers.isEmpty()) {
+            isFindingStarts = true;
+            List<Newcomer> newcomers = unfed.newcomers.stream()
+                    .limit(MEMBERS_PER_STEP)
+                    .map(topic -> new Newcomer(topic, topic.archive(), topic.heldView()))
+                    .toList();
+            site.handler().afterConfirmation(nowNanos, () -> findStarts(newcomers), () -> {});
+        }
+        return sweepAtNanos > nowNanos ? sweepAtNanos : Long.MAX_VALUE;
+    }
+
+    /** A member whose start can't be found keeps its fed offset, which at worst costs a notice too many. */
+    private void findStarts(List<Newcomer> newcomers) {
+        NodeEnvironment environment = site.environment();
+        var unused = CompletableFuture.completedFuture(newcomers)
+                .thenComposeAsync(
+                        all -> Futures.all(
+                                all,
+                                each -> CompletableFuture.completedFuture(environment.logs())
+                                        .thenCompose(each.view::start)
+                                        .exceptionally(failure -> 0L)),
+                        environment.background())
+                .thenAccept(starts -> environment.mailbox().execute(() -> {
+                    isFindingStarts = false;
+                    for (int i = 0; i < starts.size(); i++) {
+                        begin(newcomers.get(i), starts.get(i));
+                    }
+                }));
+    }
+
+    private void begin(Newcomer newcomer, long start) {
+        Topic topic = newcomer.topic;
+        unfed.newcomers.remove(topic);
+        FedOffset fed = FedOffset.ofAnyFeed(topic);
+        // A rewrite may have saved what seems to have expired.
+        if (fed != null
+                && fed.fedTo() < Math.min(start, fed.owedFrom())
+                && site.state().served(topic.hash()) == topic
+                && Objects.equals(topic.archive(), newcomer.archive)) {
+            fed.moveTo(Math.min(start, fed.owedFrom()), topic, site.state().log);
+            site.store().restamp(topic);
+        }
+    }
+}
