@@ -60,8 +60,8 @@ public final class Tags {
     public static final int LISTED_NAMES = 10_012;
 
     /**
-     * In a Produce request, and empty: a gateway passes these batches on, so refusals must be worded as stock producers
-     * need them.
+     * In a Produce request: a gateway passes these batches on, so refusals must be worded as stock producers
+     * need them. It is empty, or has one byte if the gateway has another connection for carriers, and wants their batches sent back from this one.
      */
     public static final int FOR_STOCK_PRODUCERS = 10_020;
 

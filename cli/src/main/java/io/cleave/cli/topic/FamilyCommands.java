@@ -14,6 +14,8 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.TopicCollection;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.jspecify.annotations.Nullable;
@@ -51,24 +53,36 @@ public final class FamilyCommands {
                     @Nullable
                     Integer feedPartitions,
             @Mixin KafkaAccess kafka) {
-        FamilyView family = new FamilyView(prefix, unlisted);
-        if (feedPartitions != null) {
-            try (Admin admin = kafka.admin()) {
-                family = new FamilyView(
-                        prefix, unlisted, createFeed(Family.feedName(prefix), feedPartitions, admin), feedPartitions);
+        Terminal terminal = kafka.terminal();
+        if (feedPartitions == null) {
+            terminal.show(terminal.connect().addFamily(new FamilyView(prefix, unlisted)), FamilyCommands::describe);
+            return;
+        }
+        try (Admin admin = kafka.admin()) {
+            FeedTopic feed = createFeed(Family.feedName(prefix), feedPartitions, admin);
+            try {
+                FamilyView family = new FamilyView(prefix, unlisted, feed.id.toString(), feedPartitions);
+                terminal.show(terminal.connect().addFamily(family), FamilyCommands::describe);
+            } catch (AdminException e) {
+                if (feed.isNew && e.isRefusal()) {
+                    KafkaAccess.await(admin.deleteTopics(TopicCollection.ofTopicIds(List.of(feed.id)))
+                            .all());
+                }
+                throw e;
             }
         }
-        kafka.terminal().show(kafka.terminal().connect().addFamily(family), FamilyCommands::describe);
     }
 
-    /** Returns its id. One that exists is taken as it is, so that the command can be repeated. */
-    private static String createFeed(String name, int partitions, Admin admin) {
+    private record FeedTopic(Uuid id, boolean isNew) {}
+
+    /** One that exists is taken as it is, so that the command can be repeated. */
+    private static FeedTopic createFeed(String name, int partitions, Admin admin) {
         String setting = TopicSetting.FEED.key();
         try {
             NewTopic topic = new NewTopic(name, Optional.of(Math.max(0, partitions)), Optional.empty())
                     .configs(Map.of(setting, "true"));
-            return KafkaAccess.await(admin.createTopics(List.of(topic)).topicId(name))
-                    .toString();
+            return new FeedTopic(
+                    KafkaAccess.await(admin.createTopics(List.of(topic)).topicId(name)), true);
         } catch (TopicExistsException e) {
             TopicDescription found = KafkaAccess.await(
                             admin.describeTopics(List.of(name)).allTopicNames())
@@ -90,7 +104,7 @@ public final class FamilyCommands {
                         "the feed %s exists with %d partitions; give that number, or delete it first"
                                 .formatted(name, found.partitions().size()));
             }
-            return found.topicId().toString();
+            return new FeedTopic(found.topicId(), false);
         }
     }
 

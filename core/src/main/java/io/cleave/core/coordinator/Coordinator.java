@@ -5,6 +5,7 @@ import io.cleave.core.Invariant;
 import io.cleave.core.coordinator.admin.FormatUpgrade;
 import io.cleave.core.coordinator.admin.LostRevocations;
 import io.cleave.core.coordinator.admin.PendingRequests;
+import io.cleave.core.coordinator.admin.UnnotedCarriers;
 import io.cleave.core.coordinator.balance.DiskEvener;
 import io.cleave.core.coordinator.balance.PolicyRunner;
 import io.cleave.core.coordinator.balance.Rebalancer;
@@ -94,6 +95,7 @@ public final class Coordinator {
     private final IsolationDetector isolationDetector;
     private final Membership membership;
     private final UnrecordedZones zones;
+    private final UnnotedCarriers carriers;
     private final DiskEvener disks;
     private final InitialAssignment initialAssignment;
     private final LogClosings closings;
@@ -155,6 +157,7 @@ public final class Coordinator {
                 new DiskAdmission(time, settings.grace(), failureDetector, logs, thread),
                 network);
         zones = new UnrecordedZones(time);
+        carriers = new UnnotedCarriers(time);
         disks = new DiskEvener(time, failureDetector, network);
         initialAssignment = new InitialAssignment(settings, failureDetector);
         closings = new LogClosings(time, logs, thread);
@@ -212,6 +215,8 @@ public final class Coordinator {
             shutdowns.asked(from, leaving, table);
         } else if (message instanceof Control.InZone placed) {
             zones.heard(placed);
+        } else if (message instanceof Control.CarrierNews news) {
+            carriers.heard(news);
         } else if (message instanceof Control.NothingToShed report) {
             disks.heard(report);
         } else if (message instanceof Control.Surveyed surveyed) {
@@ -308,6 +313,7 @@ public final class Coordinator {
                 () -> adoptions.unstick(draft, index),
                 unlessPolling(() -> progress.record(draft)),
                 unlessPolling(() -> sizes.record(draft, index)),
+                unlessPolling(() -> carriers.record(draft, index.table())),
                 unlessPolling(() -> rounds.step(draft, index.table())),
                 ifNodesChecked(() -> rebalanceUnlessAsked(draft)));
         for (Runnable concern : byUrgency) {

@@ -35,6 +35,9 @@ final class ControlMapper {
             proto.setRetentionPoll(ControlProto.RetentionPoll.newBuilder().setTableVersion(poll.tableVersion()));
         } else if (control instanceof Control.RetentionPledge pledge) {
             proto.setRetentionPledge(RoundsMapper.toProto(pledge));
+        } else if (control instanceof Control.CarrierNews news) {
+            proto.setCarrierNews(
+                    ControlProto.CarrierNews.newBuilder().setName(news.name()).setExists(news.exists()));
         } else if (control instanceof Control.InZone placed) {
             proto.setInZone(ControlProto.InZone.newBuilder()
                     .setFrom(TableMapper.toProto(placed.from()))
@@ -76,6 +79,9 @@ final class ControlMapper {
             case HEARTBEAT -> fromProto(proto.getHeartbeat());
             case SURVEYED -> LoadMapper.fromProto(proto.getSurveyed());
             case LEAVING -> fromProto(proto.getLeaving());
+            case CARRIER_NEWS ->
+                new Control.CarrierNews(
+                        proto.getCarrierNews().getName(), proto.getCarrierNews().getExists());
             case IN_ZONE ->
                 new Control.InZone(
                         TableMapper.fromProto(proto.getInZone().getFrom()),

@@ -154,6 +154,9 @@ final class RelayMapper {
             }
             proto.addOffsets(result.offset());
         }
+        if (answers.results().stream().anyMatch(result -> result.addedByCopies() != 0)) {
+            answers.results().forEach(result -> proto.addAddedByCopies(result.addedByCopies()));
+        }
         return proto.build();
     }
 
@@ -174,6 +177,9 @@ final class RelayMapper {
                             DirectoryMapper.fromProto(failure.getOutcome()),
                             proto.getOffsets(place),
                             failure.getTwin()));
+        }
+        for (int place = 0; place < Math.min(results.size(), proto.getAddedByCopiesCount()); place++) {
+            results.set(place, results.get(place).copiedWith(proto.getAddedByCopies(place)));
         }
         return new Relayed.Answers(
                 proto.getSender(),

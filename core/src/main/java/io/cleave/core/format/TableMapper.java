@@ -360,10 +360,18 @@ public final class TableMapper {
                 .setUnlisted(family.unlisted())
                 .setFeedLife(family.feedLife())
                 .setFeedPartitions(family.feedPartitions())
+                .setHasCarrier(family.notes().hasCarrier())
+                .setRemovedFeedLife(family.notes().removedFeedLife())
+                .setRemovedFeedSpent(family.notes().isRemovedFeedSpent())
                 .build();
     }
 
     static Family fromProto(TableProto.Family proto) {
-        return new Family(proto.getPrefix(), proto.getUnlisted(), proto.getFeedLife(), proto.getFeedPartitions());
+        return new Family(
+                proto.getPrefix(),
+                proto.getUnlisted(),
+                proto.getFeedLife(),
+                proto.getFeedPartitions(),
+                new Family.Notes(proto.getHasCarrier(), proto.getRemovedFeedLife(), proto.getRemovedFeedSpent()));
     }
 }

@@ -11,7 +11,7 @@ import java.util.List;
  * Asks for one page of topics' names, in the order of their hashes.
  *
  * @param prefixes each name starts with one of these; the empty prefix matches all
- * @param excluded no name starts with one of these
+ * @param excluded only a carrier's or a feed's name may start with one of these
  * @param from the lowest hash. A hash means the same after any split or merge, so it serves as the cursor.
  * @param maxBytes the most for all the names together
  * @param timeout after this long, the page ends wherever the listing has got to

@@ -46,6 +46,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -85,6 +86,7 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
     private Incarnation lastOwn = Incarnation.NONE;
     private String lastDeferral = "";
     private volatile String feedTrouble = "";
+    private volatile Set<Long> knownCarriers = Set.of();
 
     public Node(NodeInfo info, NodeSettings settings, NodeEnvironment environment) {
         this.info = info;
@@ -133,6 +135,11 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
     /** What holds a feed up here, in words for an operator, or nothing. Any thread may call this too. */
     public String feedTrouble() {
         return feedTrouble;
+    }
+
+    @Override
+    public boolean isKnownCarrier(long hash) {
+        return !knownCarriers.isEmpty() && knownCarriers.contains(hash);
     }
 
     /** Until when the log's next write is put off, so that an append which comes earlier would only join it. */
@@ -445,6 +452,7 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
                 environment.events().accept("node.zone has no effect until the format level is raised to 3");
             }
             owner = new Owner(listed.incarnation(), environment, settings, latencies);
+            knownCarriers = owner.carriers.known;
         }
     }
 

@@ -126,6 +126,9 @@ public sealed interface Control extends Message {
     /** Sent with each heartbeat by a node that joined before the table could hold its zone, once it can. */
     record InZone(Incarnation from, String zone) implements Control {}
 
+    /** From format level 5 on, the owner of that name's hash repeats it until the table's notes agree. */
+    record CarrierNews(String name, boolean exists) implements Control {}
+
     /**
      * Asks a node to move old copies from its disk to another's. It is repeated for as long as that is wanted, and needs no
      * fence, since the chains decide each move.

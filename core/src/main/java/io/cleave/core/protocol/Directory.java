@@ -82,7 +82,7 @@ public sealed interface Directory extends Message {
     /**
      * Asks the owner of the range's first hash for up to {@code limit} names, from the start of the range.
      *
-     * @param excluded prefixes that no name may have; none below format level 2
+     * @param excluded prefixes that only carriers and feeds may have; none below format level 2
      */
     record ListTopics(long id, HashRange range, List<String> prefixes, List<String> excluded, int limit)
             implements Directory {

@@ -2,6 +2,7 @@ package io.cleave.core.rollback;
 
 import io.cleave.core.access.Token;
 import io.cleave.core.table.Change;
+import io.cleave.core.table.Family;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Retention;
 import io.cleave.core.table.Snapshot;
@@ -10,30 +11,34 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The settings that a new epoch takes over from the history that was given up, because going back would do harm of its
- * own: a shorter retention deletes records, and an older list of tokens lets in those who were shut out.
+ * own: a shorter retention deletes records, an older list of tokens lets in those who were shut out, and older families end feeds.
  *
  * @param version of the table that they come from
  * @param tokens those that differ from the epoch's first table, revoked ones first
  * @param gated whether expiry went in rounds, so that the logs may hold records that must outlive them
+ * @param families turn the first table's into the remembered ones
  */
-public record LostSettings(long version, Retention retention, List<Token> tokens, boolean gated) {
+public record LostSettings(
+        long version, Retention retention, List<Token> tokens, boolean gated, List<Change> families) {
     /** What an epoch that goes on from this table gets if nobody remembers more. */
     public static LostSettings of(Snapshot table) {
         return new LostSettings(
-                table.version(), table.retention(), List.of(), table.rounds().gated());
+                table.version(), table.retention(), List.of(), table.rounds().gated(), List.of());
     }
 
     /**
      * @param remembered a table of an earlier epoch
-     * @param firstTokens those of the epoch's first table
+     * @param firstTable the epoch's
      */
-    public LostSettings with(Snapshot remembered, List<Token> firstTokens) {
+    public LostSettings with(Snapshot remembered, Snapshot firstTable) {
         if (remembered.version() <= version) {
             return this;
         }
+        List<Token> firstTokens = firstTable.tokens();
         Map<String, Token> unmatched = new HashMap<>();
         firstTokens.forEach(token -> unmatched.put(token.digest(), token));
         List<Token> changed = new ArrayList<>();
@@ -52,7 +57,20 @@ public record LostSettings(long version, Retention retention, List<Token> tokens
                 remembered.version(),
                 longerOf(retention, remembered.retention()),
                 List.copyOf(changed),
-                gated || remembered.rounds().gated());
+                gated || remembered.rounds().gated(),
+                changesBetween(firstTable.families(), remembered.families()));
+    }
+
+    /** Removals come first, so that no two families overlap on the way. */
+    private static List<Change> changesBetween(List<Family> first, List<Family> remembered) {
+        return Stream.<Change>concat(
+                        first.stream()
+                                .filter(each -> !remembered.contains(each))
+                                .map(each -> new Change.DropFamily(each.prefix())),
+                        remembered.stream()
+                                .filter(each -> !first.contains(each))
+                                .map(Change.PutFamily::new))
+                .toList();
     }
 
     /** The remembered tokens that are revoked, and that servers with a table of those present ones would accept. */
@@ -74,14 +92,21 @@ public record LostSettings(long version, Retention retention, List<Token> tokens
         if (gated) {
             changes.add(new Change.GateExpiry());
         }
+        changes.addAll(families);
         return changes;
     }
 
     /** The same, for a table that may be from before the level was raised. */
     public List<Change> changesAt(int formatLevel) {
         List<Change> changes = changes();
-        if (gated && formatLevel < FormatLevel.THIRD) {
-            changes.add(new Change.RaiseFormatLevel(FormatLevel.THIRD));
+        int needed = gated ? FormatLevel.THIRD : FormatLevel.FIRST;
+        for (Change change : families) {
+            needed = change instanceof Change.PutFamily put
+                    ? Math.max(needed, put.family().formatLevel())
+                    : needed;
+        }
+        if (formatLevel < needed) {
+            changes.add(changes.size() - families.size(), new Change.RaiseFormatLevel(needed));
         }
         return changes;
     }
@@ -95,7 +120,10 @@ public record LostSettings(long version, Retention retention, List<Token> tokens
                         .filter(Change.PutToken.class::isInstance)
                         .map(change -> ((Change.PutToken) change).token())
                         .toList(),
-                changes.contains(new Change.GateExpiry()));
+                changes.contains(new Change.GateExpiry()),
+                changes.stream()
+                        .filter(change -> change instanceof Change.PutFamily || change instanceof Change.DropFamily)
+                        .toList());
     }
 
     private static Retention longerOf(Retention one, Retention later) {

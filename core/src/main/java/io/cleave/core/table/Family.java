@@ -8,15 +8,42 @@ import java.util.Optional;
  *
  * @param unlisted whether Kafka's request for all topics leaves its members out, however few the cluster's topics are
  * @param feedPartitions 0 without a feed
+ * @param notes an entry that has only these is no declared family, and may overlap others
  */
-public record Family(String prefix, boolean unlisted, long feedLife, int feedPartitions) {
+public record Family(String prefix, boolean unlisted, long feedLife, int feedPartitions, Notes notes) {
     public static final String FEED_SUFFIX = "_all";
+
+    /** Of the entries that aren't declared. Any tenant can make one, by creating a carrier. */
+    public static final int MAX_NOTED_CARRIERS = 256;
+
+    /**
+     * What the table remembers of a prefix from {@link FormatLevel#FIFTH} on.
+     *
+     * @param hasCarrier whether the prefix has been a carrier's name, which outlasts that topic's loss
+     * @param removedFeedLife of the feed that the family had when it was removed, or 0
+     * @param isRemovedFeedSpent whether another feed has covered any of its members since, which then forget how far it had got
+     */
+    public record Notes(boolean hasCarrier, long removedFeedLife, boolean isRemovedFeedSpent) {
+        public static final Notes NONE = new Notes(false, 0, false);
+
+        public Notes withCarrier(boolean has) {
+            return new Notes(has, removedFeedLife, isRemovedFeedSpent);
+        }
+
+        public Notes withRemovedFeed(long life, boolean isSpent) {
+            return new Notes(hasCarrier, life, isSpent);
+        }
+    }
 
     /** The topic that gets a copy of every member's records. It needs {@link FormatLevel#FOURTH}. */
     public record Feed(long life, int partitions) {}
 
     public Family(String prefix, boolean unlisted) {
         this(prefix, unlisted, 0, 0);
+    }
+
+    public Family(String prefix, boolean unlisted, long feedLife, int feedPartitions) {
+        this(prefix, unlisted, feedLife, feedPartitions, Notes.NONE);
     }
 
     public Family(String prefix, boolean unlisted, Optional<Feed> feed) {
@@ -33,6 +60,14 @@ public record Family(String prefix, boolean unlisted, long feedLife, int feedPar
                 : Optional.of(new Feed(feedLife, feedPartitions));
     }
 
+    public boolean isDeclared() {
+        return unlisted || feedLife != 0 || feedPartitions != 0;
+    }
+
+    public Family with(Notes changed) {
+        return new Family(prefix, unlisted, feedLife, feedPartitions, changed);
+    }
+
     public static String feedName(String prefix) {
         return prefix + FEED_SUFFIX;
     }
@@ -43,5 +78,17 @@ public record Family(String prefix, boolean unlisted, long feedLife, int feedPar
 
     public boolean overlaps(Family other) {
         return prefix.startsWith(other.prefix) || other.prefix.startsWith(prefix);
+    }
+
+    public boolean conflictsWith(Family other) {
+        return isDeclared() && other.isDeclared() && overlaps(other);
+    }
+
+    /** The lowest that can store this entry. */
+    public int formatLevel() {
+        if (!notes.equals(Notes.NONE)) {
+            return FormatLevel.FIFTH;
+        }
+        return feed().isPresent() ? FormatLevel.FOURTH : FormatLevel.SECOND;
     }
 }

@@ -133,7 +133,20 @@ public final class Table {
     }
 
     public List<Family> families() {
+        return state.families().stream().filter(Family::isDeclared).toList();
+    }
+
+    /** Also those that have only {@linkplain Family#notes notes}. */
+    public List<Family> familyEntries() {
         return state.families();
+    }
+
+    /** An empty one if the table has none. */
+    public Family familyEntry(String prefix) {
+        return state.families().stream()
+                .filter(each -> each.prefix().equals(prefix))
+                .findAny()
+                .orElseGet(() -> new Family(prefix, false));
     }
 
     /** What Kafka's request for all topics leaves out. */

@@ -63,7 +63,7 @@ final class TableEditor {
         policy = before.policy();
         formatLevel = before.formatLevel();
         retention = before.retention();
-        families = before.families();
+        families = before.familyEntries();
         tokens = before.tokens();
         pastOrders = before.pastOrders();
         rounds = before.rounds();
@@ -178,8 +178,9 @@ final class TableEditor {
     private void putFamily(Family family) {
         Invariant.check(formatLevel >= FormatLevel.SECOND, "a family needs format level 2");
         Invariant.check(family.feed().isEmpty() || formatLevel >= FormatLevel.FOURTH, "a feed needs format level 4");
+        Invariant.check(formatLevel >= family.formatLevel(), "a family's notes need format level 5");
         dropFamily(family.prefix());
-        Invariant.check(families.stream().noneMatch(family::overlaps), "families overlap");
+        Invariant.check(families.stream().noneMatch(family::conflictsWith), "families overlap");
         families = Stream.concat(families.stream(), Stream.of(family))
                 .sorted(Comparator.comparing(Family::prefix))
                 .toList();

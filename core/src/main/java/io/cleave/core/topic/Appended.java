@@ -5,9 +5,14 @@ package io.cleave.core.topic;
  *
  * @param twin with {@link Outcome#NAME_COLLIDES}, the topic that has the hash already; otherwise empty
  * @param appendTime what its records have just been stamped with, or {@link #NO_TIME}
+ * @param addedByCopies 0, unless a carrier or a feed copies the records, uncompressed and with about so many bytes added
  */
-public record Appended(Outcome outcome, long offset, String twin, long appendTime) {
+public record Appended(Outcome outcome, long offset, String twin, long appendTime, int addedByCopies) {
     public static final long NO_TIME = -1;
+
+    public Appended(Outcome outcome, long offset, String twin, long appendTime) {
+        this(outcome, offset, twin, appendTime, 0);
+    }
 
     public Appended(Outcome outcome, long offset, String twin) {
         this(outcome, offset, twin, NO_TIME);
@@ -24,6 +29,10 @@ public record Appended(Outcome outcome, long offset, String twin, long appendTim
     /** Whether a stock producer's batch begins with a sequence number that is stored, at the offset, in a batch that isn't the same. */
     public boolean overlaps() {
         return outcome == Outcome.OUT_OF_SEQUENCE && offset >= 0;
+    }
+
+    public Appended copiedWith(int addedBytes) {
+        return new Appended(outcome, offset, twin, appendTime, addedBytes);
     }
 
     public static Appended collidingWith(String twin) {

@@ -4,6 +4,14 @@ import io.cleave.core.ring.PartitionRef;
 
 /** Gathers records of several members into one batch for their feed. Each says where it came from. */
 public interface FeedBatch {
+    /** About so much of headers comes with each copy. */
+    int ORIGIN_BYTES = 40;
+
+    /** By how much the copies of so many of a member's records are larger than those are without compression. */
+    static int bytesAdded(String member, int records) {
+        return records * (member.length() + ORIGIN_BYTES);
+    }
+
     /**
      * Adds the batch's records from that offset on, as far as they fit. The very first always does.
      *

@@ -2,11 +2,13 @@ package io.cleave.core.rollback;
 
 import static io.cleave.core.rollback.Tables.SEEDED;
 import static io.cleave.core.rollback.Tables.after;
+import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.access.Right;
 import io.cleave.core.access.Token;
 import io.cleave.core.table.Change;
+import io.cleave.core.table.Family;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.LogCut;
 import io.cleave.core.table.Retention;
@@ -75,8 +77,16 @@ class LostSettingsTest {
         }
     }
 
+    @Test
+    void aFeedAndACarrierThatAreNewerThanTheBackupStay() {
+        Family family = new Family("a.", false, 7, 2).with(Family.Notes.NONE.withCarrier(true));
+        Table later = after(BACKED_UP, new Change.RaiseFormatLevel(FormatLevel.FIFTH), new Change.PutFamily(family));
+
+        assertThat(restoredWith(later).families()).containsExactly(family);
+    }
+
     private static Table restoredWith(Table remembered) {
-        LostSettings settings = LostSettings.of(BACKED_UP.snapshot()).with(remembered.snapshot(), BACKED_UP.tokens());
+        LostSettings settings = LostSettings.of(BACKED_UP.snapshot()).with(remembered.snapshot(), BACKED_UP.snapshot());
         Table first = new Table(EpochChange.keepingEverything(BACKED_UP.snapshot()));
         return after(first, settings.changesAt(first.formatLevel()).toArray(Change[]::new));
     }

@@ -79,7 +79,7 @@ class CarrierSimulationTest {
             assertThat(s.manage(s.ownerOf("family.0"), TopicAction.CHECK, "family.0"))
                     .isEqualTo(Outcome.NO_SUCH_TOPIC);
             assertThat(append(s, 0, 1)).isEqualTo(Appended.without(Outcome.TOO_LARGE));
-            assertThat(append(s, 0, 2)).isEqualTo(new Appended(Outcome.OK, 0));
+            assertThat(append(s, 0, 2)).isEqualTo(new Appended(Outcome.OK, 0).copiedWith(2 * 61));
             assertThat(clients.read(0)).hasSize(1);
         });
     }
@@ -200,6 +200,33 @@ class CarrierSimulationTest {
             s.loseNothing();
             s.world.runFor(3 * SECOND);
             owner.callNow(node -> assertThat(((Node) node).feedTrouble()).isEmpty());
+        });
+    }
+
+    @Test
+    void noAppendMakesAnOrdinaryTopicOfACarrierThatHasGone() {
+        Scenario.idle(s -> {
+            var unused = new CarrierClients(s.cluster);
+            NodeHost owner = s.ownerOf(CARRIER.topic());
+            s.world.runFor(SECOND);
+            s.delete(owner, CARRIER.topic());
+            s.world.runFor(2 * SECOND);
+            Append first = new Append(
+                    CARRIER,
+                    true,
+                    Append.NO_PRODUCER,
+                    0,
+                    -1,
+                    1,
+                    0,
+                    CarriedRecord.batchOf(List.of(new CarriedRecord(0, 0, 0))));
+            List<Appended> results = s.awaitAnswer(
+                    answer -> owner.call(broker -> broker.append(Broker.NO_RING, List.of(first), answer)));
+            assertThat(results).containsExactly(Appended.without(Outcome.NO_SUCH_TOPIC));
+
+            assertThat(s.manage(owner, TopicAction.CREATE, CARRIER.topic())).isEqualTo(Outcome.OK);
+            s.world.runFor(2 * SECOND);
+            assertThat(s.table().familyEntries()).isEmpty();
         });
     }
 

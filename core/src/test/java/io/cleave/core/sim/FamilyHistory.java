@@ -174,6 +174,7 @@ final class FamilyHistory {
         boolean mayHaveGone = recordsExpire || hasHadALoss;
         demand(carried, held, mayHaveGone ? notices : List.of());
         named.forEach((kind, written) -> {
+            world.require(!written.isEmpty(), () -> "nothing was acknowledged for " + kind);
             switch (kind) {
                 case PLAIN, DELETED -> demand(written, held, mayHaveGone ? notices : List.of());
                 case KEPT, TRIMMED, SMALL -> demand(written, held, hasHadALoss ? notices : List.of());
@@ -253,7 +254,8 @@ final class FamilyHistory {
                 ? ByteBuffer.wrap(KeyedBatches.encode(
                         0, List.of(new KeyedBatches.Row(0, world.random.nextInt(KEYS), false, number, 0))))
                 : CarriedRecord.batchOf(List.of(new CarriedRecord(0, 0, number)));
-        Append append = new Append(kind.ref(), true, Append.NO_PRODUCER, -1, -1, 1, 0, batch);
+        Append append = new Append(
+                kind.ref(), true, Append.NO_PRODUCER, -1, -1, 1, 0, Append.NO_DIGEST, false, true, null, batch);
         cluster.hostOf(cluster.store.table().partitionOf(kind.ref().hash()).owner())
                 .call(broker -> broker.append(Broker.NO_RING, List.of(append), results -> {
                     if (results.get(0).outcome() == Outcome.OK) {

@@ -8,6 +8,7 @@ import io.cleave.core.node.state.Broker;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.Family;
+import io.cleave.core.table.Table;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.RecordDeletion;
@@ -75,7 +76,7 @@ final class FeedClients {
 
     /** It goes on asking until the table has it. */
     void declare() {
-        if (!cluster.store.table().families().contains(family)) {
+        if (!isDeclaredIn(cluster.store.table())) {
             cluster.leader().request(new OperatorRequest.AddFamily(family, "operator"), answer -> {});
             world.after(500 * MS, this::declare);
         }
@@ -86,8 +87,7 @@ final class FeedClients {
         declare();
         cluster.await(
                 "every node knows of the feed",
-                () -> cluster.nodes.stream()
-                        .allMatch(node -> node.table().families().contains(family)),
+                () -> cluster.nodes.stream().allMatch(node -> isDeclaredIn(node.table())),
                 Cluster.RECOVERY_BOUND);
     }
 
@@ -145,6 +145,10 @@ final class FeedClients {
                     result -> {});
         }
         client.awaitAnswers();
+    }
+
+    private boolean isDeclaredIn(Table table) {
+        return table.familyEntry(family.prefix()).feed().equals(family.feed());
     }
 
     private void repeat(long gap, Runnable action) {

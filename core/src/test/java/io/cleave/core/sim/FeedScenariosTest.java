@@ -4,6 +4,7 @@ import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.coordinator.request.OperatorAnswer;
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.node.Node;
 import io.cleave.core.node.state.Broker;
@@ -73,7 +74,8 @@ class FeedScenariosTest {
         }
 
         Outcome append(int records, ByteBuffer batch) {
-            Append append = new Append(member, true, Append.NO_PRODUCER, -1, -1, records, 0, batch);
+            Append append = new Append(
+                    member, true, Append.NO_PRODUCER, -1, -1, records, 0, Append.NO_DIGEST, false, true, null, batch);
             return s.<List<Appended>>awaitAnswer(answer -> s.ownerOf(member.topic())
                             .call(broker -> broker.append(Broker.NO_RING, List.of(append), answer)))
                     .get(0)
@@ -328,6 +330,32 @@ class FeedScenariosTest {
             logs.stalledReads = 0;
             s.world.runFor(12 * SECOND);
             assertThat(clients.read()).hasSize(400);
+        });
+    }
+
+    @Test
+    void aMemberIsFedAndDeletedOnFullDisks() {
+        Family.run(f -> {
+            f.hold(Fed.Offers.class::isInstance);
+            f.append();
+            f.s.cluster.fakeLogs().fillDisks();
+            assertThat(f.s.delete(f.owner, f.member.topic())).isEqualTo(Outcome.PENDING);
+            assertThat(f.feedAfterAWhile()).hasSize(1);
+            assertThat(f.s.manage(f.owner, TopicAction.CHECK, f.member.topic())).isEqualTo(Outcome.NO_SUCH_TOPIC);
+            f.s.cluster.fakeLogs().freeDisks();
+        });
+    }
+
+    @Test
+    void aFeedIsNotTakenUpAgainAfterAnotherHasCoveredItsMembers() {
+        Family.run(f -> {
+            f.s.world.runFor(SECOND);
+            f.s.ask(new OperatorRequest.RemoveFamily(CarriedRecord.CARRIER, "operator"));
+            f.s.ask(new OperatorRequest.AddFamily(new io.cleave.core.table.Family("fam", false, 7, 1), "operator"));
+            f.s.ask(new OperatorRequest.RemoveFamily("fam", "operator"));
+            assertThat(f.s.ask(new OperatorRequest.AddFamily(f.clients.family, "operator")))
+                    .isInstanceOf(OperatorAnswer.Refused.class);
+            assertThat(f.s.table().families()).isEmpty();
         });
     }
 

@@ -8,6 +8,7 @@ import io.cleave.client.internal.transport.Transport;
 import io.cleave.core.Clock;
 import io.cleave.core.ring.Ring;
 import io.cleave.core.ring.Route;
+import io.cleave.server.kafka.produce.ProduceApi;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.ApiMessage;
 
@@ -31,6 +33,8 @@ public final class AppendRouter implements Activity {
     private static final long SWEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long SWEEP_WHEN_CROWDED_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+    private static final int MAX_CARRIERS = 1 << 16;
+
     private final Transport transport;
     private final Clock clock;
     private final AtomicLong heldBytes;
@@ -38,6 +42,7 @@ public final class AppendRouter implements Activity {
     private final Map<PartitionQueue.Key, PartitionQueue> queues = new LinkedHashMap<>();
     private final Map<Integer, Outbox> outboxes = new HashMap<>();
     private final Map<Integer, Outbox> outboxesAside = new HashMap<>();
+    private final Map<Integer, Outbox> outboxesForCarriers = new HashMap<>();
     private final Set<Outbox> nonEmpty = new LinkedHashSet<>();
     private final BackoffQueue<PartitionQueue> resting = new BackoffQueue<>();
     private final SequenceGaps gaps = new SequenceGaps();
@@ -50,6 +55,9 @@ public final class AppendRouter implements Activity {
      * connection in order, so these go over a second connection.
      */
     private final Set<Route> recovering = new HashSet<>();
+
+    /** The hashes of carriers' partitions, as owners have pointed them out. These go over a third connection. */
+    private final Set<Long> carriers = new HashSet<>();
 
     private Set<Object> gone = new HashSet<>();
     private Ring ring;
@@ -233,9 +241,13 @@ public final class AppendRouter implements Activity {
 
     private Outbox outboxFor(PartitionQueue queue) {
         Route route = routeOf(queue);
+        if (!carriers.isEmpty() && carriers.contains(queue.key.partition().hash())) {
+            return outboxesForCarriers.computeIfAbsent(
+                    route.node(), node -> new Outbox(transport.aside().aside(), node, true));
+        }
         return !recovering.isEmpty() && recovering.contains(route)
-                ? outboxesAside.computeIfAbsent(route.node(), node -> new Outbox(transport.aside(), node))
-                : outboxes.computeIfAbsent(route.node(), node -> new Outbox(transport, node));
+                ? outboxesAside.computeIfAbsent(route.node(), node -> new Outbox(transport.aside(), node, false))
+                : outboxes.computeIfAbsent(route.node(), node -> new Outbox(transport, node, false));
     }
 
     /** Sends what is due, and returns when to look again if no event comes first. */
@@ -267,11 +279,26 @@ public final class AppendRouter implements Activity {
         request.dropRecords();
     }
 
+    private void noteIfCarrier(PartitionQueue queue, TopicProduceResponse answer) {
+        List<PartitionProduceResponse> results = answer.partitionResponses();
+        if (!results.isEmpty()
+                && results.get(results.size() - 1).errorCode()
+                        == ProduceApi.NEEDS_OWN_CONNECTION.error().code()) {
+            if (carriers.size() == MAX_CARRIERS) {
+                carriers.clear();
+            }
+            carriers.add(queue.key.partition().hash());
+        }
+    }
+
     private void requestEnded(GatheredRequest request, List<TopicProduceResponse> answers) {
         boolean isAnswered = answers.size() == request.queues.size();
         for (int i = 0; i < request.queues.size(); i++) {
             PartitionQueue queue = request.queues.get(i);
             if (queue.isCarriedBy(request)) {
+                if (isAnswered) {
+                    noteIfCarrier(queue, answers.get(i));
+                }
                 stranded.remove(queue);
                 if (!queue.requestEnded(request, isAnswered ? answers.get(i).partitionResponses() : null)) {
                     queue.retries = 0;

@@ -34,7 +34,7 @@ final class Batch {
     /** Records the end of an attempt, and returns whether the batch is to be sent again. */
     boolean attemptEnded(@Nullable PartitionProduceResponse result) {
         Errors error = result == null ? Errors.REQUEST_TIMED_OUT : Errors.forCode(result.errorCode());
-        if (error == Errors.NOT_LEADER_OR_FOLLOWER) {
+        if (error == Errors.NOT_LEADER_OR_FOLLOWER || error == ProduceApi.NEEDS_OWN_CONNECTION.error()) {
             return true;
         }
         if (result == null || error == Errors.REQUEST_TIMED_OUT) {

@@ -38,12 +38,12 @@ final class GatheredRequest extends ProduceRequestData implements CustomRequest 
     final List<PartitionQueue> queues = new ArrayList<>();
     private int bytes;
 
-    GatheredRequest(Transport transport, int node, int queuesWaiting) {
+    GatheredRequest(Transport transport, int node, int queuesWaiting, boolean isForCarriers) {
         this.transport = transport;
         this.node = node;
         ringVersion = transport.ring().version();
         setAcks(ALL_ACKS).setTopicData(new TopicProduceDataCollection(Math.min(queuesWaiting, MAX_QUEUES) + 1));
-        unknownTaggedFields().add(new RawTaggedField(Tags.FOR_STOCK_PRODUCERS, new byte[0]));
+        unknownTaggedFields().add(new RawTaggedField(Tags.FOR_STOCK_PRODUCERS, new byte[isForCarriers ? 0 : 1]));
     }
 
     boolean hasRoomFor(PartitionQueue queue) {

@@ -19,11 +19,13 @@ final class Outbox {
     final Transport transport;
     final int node;
     private final Queue<PartitionQueue> queues = new ArrayDeque<>();
+    private final boolean isForCarriers;
     private int unanswered;
     private long lastSentNanos = Long.MIN_VALUE;
     private boolean lastWasFull;
 
-    Outbox(Transport transport, int node) {
+    Outbox(Transport transport, int node, boolean isForCarriers) {
+        this.isForCarriers = isForCarriers;
         this.transport = transport;
         this.node = node;
     }
@@ -58,7 +60,7 @@ final class Outbox {
 
     /** The caller must send the request unless it has no queues. */
     GatheredRequest gather(long nowNanos) {
-        GatheredRequest request = new GatheredRequest(transport, node, queues.size());
+        GatheredRequest request = new GatheredRequest(transport, node, queues.size(), isForCarriers);
         while (!queues.isEmpty() && request.hasRoomFor(queues.element())) {
             PartitionQueue queue = queues.remove();
             queue.isQueued = false;

@@ -3,6 +3,7 @@ package io.cleave.gateway.produce;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.ring.TopicNames;
+import io.cleave.server.kafka.produce.ProduceApi;
 import io.cleave.server.kafka.produce.ProduceRequest;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -354,6 +355,29 @@ class AppendRouterTest {
             this.topic = topic;
             this.value = value;
         }
+    }
+
+    @Test
+    void aCarrierThatWaitsHoldsUpNobodyElse() {
+        Rig rig = new Rig();
+        Write carried = rig.new Producer(1).write(LOWER);
+        rig.owners.objection = (value, queues) -> ProduceApi.NEEDS_OWN_CONNECTION.error();
+        rig.pass(1);
+        rig.owners.arrive(0);
+        rig.owners.answer(0);
+        rig.owners.objection = (value, queues) -> Errors.NONE;
+        rig.owners.move(true, 0);
+        rig.spreadRing();
+
+        Write plain = rig.new Producer(2).write(UPPER);
+        rig.pass(100);
+        rig.owners.arrive(0);
+        rig.owners.answer(0);
+        assertThat(plain.error).isEqualTo(Errors.NONE);
+        assertThat(carried.error).isNull();
+
+        rig.settle();
+        assertThat(carried.error).isEqualTo(Errors.NONE);
     }
 
     private static final class Rig {

@@ -41,6 +41,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.LongPredicate;
 
 /**
  * The one thread that calls a {@link Node}. Everybody else posts to it, and bounds what they have outstanding. Between the
@@ -79,6 +80,7 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
     private volatile long wakeAtNanos;
     private volatile boolean gathering;
     private volatile Relayed.Advice advice = Relayed.Advice.DIRECT;
+    private volatile LongPredicate knownCarriers = hash -> false;
     private volatile boolean closed;
 
     NodeThread(Duration linger, AppendGate gate) {
@@ -88,6 +90,7 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
     }
 
     void start(Node node, Runnable afterTick) {
+        knownCarriers = node::isKnownCarrier;
         turn = FailStop.guarded(() -> takeTurn(node, afterTick));
         loop.execute(turn);
     }
@@ -207,6 +210,11 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
         }
         boolean isBurst = bytesWhileAsleep.addAndGet(bytes) >= BURST_BYTES;
         return isBurst ? 0 : lingerNanos;
+    }
+
+    @Override
+    public boolean isKnownCarrier(long hash) {
+        return knownCarriers.test(hash);
     }
 
     @Override

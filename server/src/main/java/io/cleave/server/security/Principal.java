@@ -57,6 +57,14 @@ public final class Principal {
         throttles = current;
     }
 
+    /** For what copies of its records take beyond the records as it sent them. */
+    public void chargeWritten(int bytes) {
+        Throttles current = throttles;
+        if (current != null) {
+            current.writes().charge(bytes);
+        }
+    }
+
     /** For work that is out of proportion to its request's size. The response then says how long the client must wait. */
     public void chargeAsIf(int bytes) {
         Throttles current = throttles;

@@ -44,7 +44,7 @@ public final class CarriedSettings {
         /** A deletion can't be undone, so unless every node was heard, everything is kept until an operator decides. */
         public List<Change> changesTo(Table first) {
             Retention safe = unheard(first).isEmpty() ? settings.retention() : Retention.LONGEST;
-            return new LostSettings(settings.version(), safe, settings.tokens(), settings.gated())
+            return new LostSettings(settings.version(), safe, settings.tokens(), settings.gated(), settings.families())
                     .changesAt(first.formatLevel());
         }
     }
@@ -74,7 +74,7 @@ public final class CarriedSettings {
         }
         new TableReader(session)
                 .load()
-                .map(first -> before.settings().with(remembered, first.tokens()))
+                .map(first -> before.settings().with(remembered, first.snapshot()))
                 .ifPresent(next -> Fence.ofRecord(session, checked)
                         .write(List.of(Op.setData(path, encode(next), before.version()))));
     }
@@ -139,6 +139,7 @@ public final class CarriedSettings {
                         settings.version(),
                         settings.retention(),
                         settings.tokens().subList(0, kept),
-                        settings.gated()));
+                        settings.gated(),
+                        settings.families()));
     }
 }

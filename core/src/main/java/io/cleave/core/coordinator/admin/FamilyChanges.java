@@ -21,14 +21,12 @@ final class FamilyChanges {
 
     /** It takes nothing from a family that is declared already, so a script that is run again can't stop a feed. */
     static OperatorAnswer add(Family asked, CommitDraft draft, Table table) {
-        Family family = table.families().stream()
-                .filter(known -> known.prefix().equals(asked.prefix()))
-                .findAny()
-                .map(known -> new Family(
+        Family known = table.familyEntry(asked.prefix());
+        Family family = new Family(
                         asked.prefix(),
                         asked.unlisted() || known.unlisted(),
-                        asked.feed().or(known::feed)))
-                .orElse(asked);
+                        asked.feed().or(known::feed))
+                .with(asked.feed().isPresent() ? known.notes().withRemovedFeed(0, false) : known.notes());
         if (!TopicNames.isLegal(family.prefix())) {
             throw RefusedException.invalid("a family's prefix must be the start of a topic's name, and not empty");
         }
@@ -45,7 +43,7 @@ final class FamilyChanges {
         if (table.families().contains(family)) {
             return new OperatorAnswer.OfFamilies(table.families());
         }
-        int level = family.feed().isPresent() ? FormatLevel.FOURTH : FormatLevel.SECOND;
+        int level = family.formatLevel();
         if (table.formatLevel() < level) {
             throw RefusedException.conflict(
                     "%s need format level %d; upgrade every process, and then run 'cleave format raise'"
@@ -62,7 +60,15 @@ final class FamilyChanges {
             throw RefusedException.conflict(
                     "a cluster has at most " + MAX_FAMILIES + " families; use shorter prefixes");
         }
-        draft.add(new Change.PutFamily(family));
+        if (known.notes().isRemovedFeedSpent() && known.notes().removedFeedLife() == family.feedLife()) {
+            throw RefusedException.conflict(
+                    "another family's feed has covered these topics since, so %s would get their records again; delete it first"
+                            .formatted(Family.feedName(family.prefix())));
+        }
+        put(family, draft);
+        if (family.feed().isPresent()) {
+            spendFeedsUnder(family, draft, table);
+        }
         draft.because("the topics under '" + family.prefix() + "' are "
                 + (family.unlisted() ? "an unlisted family" : "a family")
                 + (family.feed().isPresent() ? " with a feed" : ""));
@@ -74,10 +80,32 @@ final class FamilyChanges {
     static OperatorAnswer remove(String prefix, CommitDraft draft, Table table) {
         List<Family> others = others(prefix, table);
         if (others.size() < table.families().size()) {
-            draft.add(new Change.DropFamily(prefix));
+            Family removed = table.familyEntry(prefix);
+            boolean notesFeed = removed.feed().isPresent() && table.formatLevel() >= FormatLevel.FIFTH;
+            put(
+                    new Family(prefix, false)
+                            .with(
+                                    notesFeed
+                                            ? removed.notes().withRemovedFeed(removed.feedLife(), false)
+                                            : removed.notes()),
+                    draft);
             draft.because("the topics under '" + prefix + "' are no longer a family");
         }
         return new OperatorAnswer.OfFamilies(others);
+    }
+
+    static void put(Family entry, CommitDraft draft) {
+        boolean isEmpty = !entry.isDeclared() && entry.notes().equals(Family.Notes.NONE);
+        draft.add(isEmpty ? new Change.DropFamily(entry.prefix()) : new Change.PutFamily(entry));
+    }
+
+    private static void spendFeedsUnder(Family family, CommitDraft draft, Table table) {
+        for (Family entry : table.familyEntries()) {
+            long life = entry.notes().removedFeedLife();
+            if (life != 0 && entry.overlaps(family) && !entry.prefix().equals(family.prefix())) {
+                put(entry.with(entry.notes().withRemovedFeed(life, true)), draft);
+            }
+        }
     }
 
     private static List<Family> others(String prefix, Table table) {

@@ -26,6 +26,9 @@ final class Arrival {
     /** Whether what the owner did with it is durable. */
     boolean isConfirmed;
 
+    /** See {@link Appended#addedByCopies}. A stored batch is copied whatever its producer is told. */
+    int addedByCopies;
+
     private final Consumer<Appended> answer;
     private boolean isAnswered;
 
@@ -45,7 +48,7 @@ final class Arrival {
     void answer(Appended result) {
         if (!isAnswered) {
             isAnswered = true;
-            answer.accept(result);
+            answer.accept(result.copiedWith(addedByCopies));
         }
     }
 }

@@ -11,6 +11,7 @@ import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.CarrierCursor;
 import io.cleave.core.topic.CarrierMarks;
+import io.cleave.core.topic.FeedBatch;
 import io.cleave.core.topic.KeyedParts;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.Topic;
@@ -35,6 +36,8 @@ final class Carrier {
     private static final long CURSOR_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
 
     private static final long MAX_INHERITED_HEAP_BYTES = 8 << 20;
+
+    private static final int PART_HEADER_BYTES = 61;
 
     private record Waiter(Arrival arrival, Appended result, long end) {}
 
@@ -233,6 +236,7 @@ final class Carrier {
         long end = topic.end();
         // Each of these tells a producer that some records are stored.
         boolean awaitsMembers = RequestHandler.isRepeat(result) || result.overlaps();
+        arrival.addedByCopies = end > offset ? addedByCopies(Objects.requireNonNull(arrival.parts)) : 0;
         Waiter waiter = new Waiter(arrival, result, end);
         if (awaitsMembers) {
             stored.add(waiter);
@@ -250,6 +254,16 @@ final class Carrier {
                     }
                 },
                 () -> arrival.answer(Appended.without(Outcome.UNKNOWN)));
+    }
+
+    private int addedByCopies(KeyedParts parts) {
+        int bytes = 0;
+        for (KeyedParts.Part part : parts.parts()) {
+            String member = part.member().topic();
+            bytes += PART_HEADER_BYTES
+                    + (state.unfed.hasFeed(member) ? FeedBatch.bytesAdded(member, part.records()) : 0);
+        }
+        return bytes;
     }
 
     private void answerDelivered(long nowNanos) {

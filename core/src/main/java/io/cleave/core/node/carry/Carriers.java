@@ -15,6 +15,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /** An incarnation's work for the partitions of carriers that it serves, or has lately served. */
@@ -29,12 +31,18 @@ public final class Carriers {
             Carried.Errands::new,
             reply -> reply.outcome() == Outcome.NOT_OWNER);
 
+    private static final int MAX_KNOWN = 1 << 16;
+
+    /** The hashes of the partitions that it has come across. Any thread may read it. */
+    public final Set<Long> known = ConcurrentHashMap.newKeySet();
+
     private final OwnerState state;
     private final NodeEnvironment environment;
     private final RequestHandler handler;
     private final TopicStore store;
     private final Courier<Carried.Errand, Carried.Reply> courier;
     private final Divider divider;
+    private final CarrierReporter reporter;
 
     /** A partition that has left and come back is another object. */
     private final Map<Topic, Carrier> busy = new LinkedHashMap<>();
@@ -46,6 +54,7 @@ public final class Carriers {
         this.store = store;
         courier = new Courier<>(ERRANDS, state, environment);
         divider = new Divider(environment);
+        reporter = new CarrierReporter(state, environment.network());
     }
 
     public void carry(Topic carrier, Append append, Consumer<Appended> answer) {
@@ -53,10 +62,14 @@ public final class Carriers {
                 new Arrival(carrier.name(), append, environment.clock().nanos(), answer);
         workFor(carrier).add(arrival);
         divider.add(arrival);
+        note(carrier);
     }
 
     /** For any topic that is served here. It finishes an earlier owner's deliveries even if no producer comes. */
     public void lookAfter(Topic topic) {
+        if (topic.settings().isCarrier()) {
+            note(topic);
+        }
         CarrierCursor cursor = topic.cursor();
         if (cursor != null
                 && cursor.deliveredTo() < topic.end()
@@ -85,6 +98,7 @@ public final class Carriers {
             busy.values().removeIf(Carrier::isIdle);
         }
         divider.step(heapBytes < MAX_HEAP_BYTES);
+        reporter.step(nowNanos);
         return Math.min(wakeAt, courier.step(nowNanos));
     }
 
@@ -98,6 +112,13 @@ public final class Carriers {
 
     public void abandon() {
         List.copyOf(busy.values()).forEach(Carrier::abandon);
+    }
+
+    private void note(Topic carrier) {
+        reporter.lookAt(carrier);
+        if (known.size() < MAX_KNOWN) {
+            known.add(carrier.hash());
+        }
     }
 
     private Carrier workFor(Topic carrier) {

@@ -24,6 +24,9 @@ final class FeedPartitions {
 
     private static final long MAX_LOG_BACKLOG_BYTES = 4 << 20;
 
+    /** Of the disks' reserve, each time that they are full. Members are nearly always a little ahead, and their deletions wait for that. */
+    private static final long BYTES_ON_FULL_DISKS = 2 << 20;
+
     private final FeedSite site;
     private final Courier<Fed.Receipt, Carried.Reply> courier;
     private final ErrandServer<Fed.Offer, Carried.Reply> offers;
@@ -32,6 +35,7 @@ final class FeedPartitions {
     private final Map<Topic, FeedPartition> busy = new LinkedHashMap<>();
 
     private long heapBytes;
+    private long bytesOnFullDisks;
 
     FeedPartitions(FeedSite site) {
         this.site = site;
@@ -66,6 +70,7 @@ final class FeedPartitions {
     long step(long nowNanos) {
         long wakeAt = Long.MAX_VALUE;
         heapBytes = 0;
+        bytesOnFullDisks = site.state().log.isOutOfSpace() ? bytesOnFullDisks : 0;
         if (!busy.isEmpty()) {
             busy.values().removeIf(partition -> partition.isVoid() || partition.isIdle());
             for (FeedPartition partition : busy.values()) {
@@ -92,7 +97,7 @@ final class FeedPartitions {
         }
         OwnLog log = site.state().log;
         if (offer.lossVersion() != site.lossVersion()
-                || log.isOutOfSpace()
+                || bytesOnFullDisks >= BYTES_ON_FULL_DISKS
                 || log.backlogBytes() > MAX_LOG_BACKLOG_BYTES
                 || heapBytes > MAX_HEAP_BYTES) {
             return FeedSite.ASK_AGAIN;
@@ -104,7 +109,9 @@ final class FeedPartitions {
             site.store().replaceWith(topic);
             busy.remove(topic);
         }
-        return workFor(topic).judge(offer, local);
+        Carried.Reply reply = workFor(topic).judge(offer, local);
+        bytesOnFullDisks += log.isOutOfSpace() && reply.outcome() == Outcome.OK ? offer.batch().length : 0;
+        return reply;
     }
 
     private FeedPartition workFor(Topic feed) {

@@ -144,7 +144,7 @@ final class Feeders {
                 && fed != null
                 && fed.fedTo() < receipt.fedTo()
                 && receipt.lossVersion() >= site.lossVersion()) {
-            if (receipt.lossVersion() > site.lossVersion() || site.state().log.isOutOfSpace()) {
+            if (receipt.lossVersion() > site.lossVersion()) {
                 return FeedSite.ASK_AGAIN;
             }
             Invariant.check(receipt.fedTo() <= topic.end(), "a feed has records that their member lacks");

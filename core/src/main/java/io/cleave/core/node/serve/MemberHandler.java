@@ -1,5 +1,6 @@
 package io.cleave.core.node.serve;
 
+import io.cleave.core.lifecycle.ReservedNames;
 import io.cleave.core.lifecycle.Tickets;
 import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.NodeEnvironment;
@@ -95,6 +96,9 @@ public final class MemberHandler {
     private Outcome obstacleToCreating(PartitionRef member) {
         if (store.twinOf(member) != null) {
             return Outcome.NAME_COLLIDES;
+        }
+        if (ReservedNames.include(member.topic(), state.table())) {
+            return Outcome.NO_MEMBER;
         }
         return store.hasRoomForTopic() ? Outcome.OK : Outcome.TOO_MANY_TOPICS;
     }

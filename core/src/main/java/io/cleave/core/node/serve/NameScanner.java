@@ -102,7 +102,7 @@ public final class NameScanner {
                     && topic.partition() == 0
                     && topic.partitioning().isPublished()
                     && Scope.matches(question.prefixes(), topic.name())
-                    && !Scope.matches(question.excluded(), topic.name())) {
+                    && !(topic.settings().mayBeMember() && Scope.matches(question.excluded(), topic.name()))) {
                 topics.add(topic.info());
                 bytes += topic.name().length();
             }

@@ -1,5 +1,6 @@
 package io.cleave.core.node.serve;
 
+import io.cleave.core.lifecycle.ReservedNames;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.NodeEnvironment;
@@ -8,6 +9,7 @@ import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TransactionRef;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
+import io.cleave.core.topic.FeedBatch;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicMemory;
@@ -261,7 +263,7 @@ public final class RequestHandler {
 
     /** For a batch that the topic has been found to take. */
     public Appended add(Append append, Topic topic, LocalPartition local) {
-        state.unfed.appending(topic, append.batch().remaining(), nowNanos);
+        boolean isFed = state.unfed.appending(topic, append.batch().remaining(), nowNanos);
         long appendTime = topic.settings().stampsAppends() ? nowMillis : Appended.NO_TIME;
         long offset = topic.store(
                 appendTime == Appended.NO_TIME ? append : append.stamped(appendTime, environment.batches()),
@@ -271,7 +273,8 @@ public final class RequestHandler {
         topic.countSize();
         local.meter.appended(append);
         store.changed(topic);
-        return new Appended(Outcome.OK, offset, "", appendTime);
+        return new Appended(
+                Outcome.OK, offset, "", appendTime, isFed ? FeedBatch.bytesAdded(topic.name(), append.records()) : 0);
     }
 
     /** Null if the append is to create its topic. One that may not is still told why the topic couldn't be created. */
@@ -284,7 +287,7 @@ public final class RequestHandler {
         if (partition.index() == 0 && !store.hasRoomForTopic() && store.isVacant(partition.hash())) {
             return Appended.without(Outcome.TOO_MANY_TOPICS);
         }
-        if (append.createsTopic()) {
+        if (append.createsTopic() && !ReservedNames.include(partition.topic(), state.table())) {
             return null;
         }
         if (store.isRefusedByQuota(partition.hash())) {

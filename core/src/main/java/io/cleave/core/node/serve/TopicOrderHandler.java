@@ -17,6 +17,7 @@ import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.Partitioning;
+import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.settings.TopicSettings;
@@ -221,6 +222,10 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
         if (!awaitsFeed(topic) && topic.partitioning().target() == 1) {
             store.replaceWith(topic.tombstone());
             return Outcome.OK;
+        }
+        if (state.unfed.owes(topic) && !topic.partitioning().deleting()) {
+            // From now on only what the feed lacks is kept.
+            topic.deleteBefore(RecordDeletion.END);
         }
         repartition(topic, topic.partitioning().beingDeleted());
         return Outcome.PENDING;

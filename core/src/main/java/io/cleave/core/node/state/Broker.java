@@ -40,6 +40,11 @@ public interface Broker {
             List<PartitionRef> partitions,
             Consumer<List<TopicStateResult>> answer);
 
+    /** Whether the partition with this hash has been seen here to be a carrier's. It is only a hint, for any thread. */
+    default boolean isKnownCarrier(long hash) {
+        return false;
+    }
+
     /** Counts an answer to a fetch towards its topics' load. */
     default void delivered(List<Delivery> deliveries) {}
 

@@ -80,12 +80,13 @@ public final class UnfedMembers {
         return generation;
     }
 
-    /** For any topic, before something is added to it. */
-    public void appending(Topic topic, int bytes, long nowNanos) {
+    /** For any topic, before something is added to it. Says whether a feed will copy that. */
+    public boolean appending(Topic topic, int bytes, long nowNanos) {
         Feed feed = feedOf(topic);
         if (feed != null) {
             enqueue(topic, feed, bytes, nowNanos);
         }
+        return feed != null;
     }
 
     /** For any topic that is served here. */
@@ -138,6 +139,10 @@ public final class UnfedMembers {
             }
         }
         return false;
+    }
+
+    public boolean hasFeed(String member) {
+        return !feeds.isEmpty() && feeds.stream().anyMatch(feed -> member.startsWith(feed.family.prefix()));
     }
 
     public Optional<Family> heldBack() {

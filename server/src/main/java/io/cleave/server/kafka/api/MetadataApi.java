@@ -7,6 +7,7 @@ import io.cleave.common.Tags;
 import io.cleave.core.access.Permission;
 import io.cleave.core.access.Scope;
 import io.cleave.core.bytes.MalformedException;
+import io.cleave.core.lifecycle.ReservedNames;
 import io.cleave.core.listing.ListQuery;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
@@ -221,6 +222,7 @@ public final class MetadataApi {
                 boolean creates = mayCreate
                         && topic.hasName()
                         && !InternalTopics.include(topic.topic())
+                        && !ReservedNames.include(topic.topic(), tables.get())
                         && request.access().scope().permits(Permission.WRITE, topic.topic());
                 orders.add(TopicOrder.of(creates ? TopicAction.CREATE : TopicAction.CHECK, topic));
             }

@@ -10,7 +10,9 @@ import io.cleave.server.kafka.common.Refusal;
 import io.cleave.server.kafka.memory.Limits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -47,6 +49,9 @@ public final class BatchChecker {
     private final List<Append> accepted;
     private int inflatableBytes;
 
+    /** By place among the accepted batches, for the compressed ones. */
+    private @Nullable Map<Integer, Integer> savedBytes;
+
     public BatchChecker(int expected) {
         this(expected, false, 0);
     }
@@ -62,6 +67,10 @@ public final class BatchChecker {
 
     public List<Append> accepted() {
         return accepted;
+    }
+
+    int savedByCompression(int acceptedIndex) {
+        return savedBytes == null ? 0 : savedBytes.getOrDefault(acceptedIndex, 0);
     }
 
     /** Frees the megabytes that it may have kept for inflating. It can go on checking afterwards. */
@@ -91,7 +100,12 @@ public final class BatchChecker {
                 return INFLATES_TOO_FAR;
             }
             CompressedFrames.requireOne(batch, records);
+            int saved = Batches.RECORDS + records.remaining() - batch.limit();
             accepted.add(describe(partition, createsTopic, transaction, batch, records));
+            if (saved > 0 && Batches.isCompressed(batch)) {
+                savedBytes = savedBytes == null ? new HashMap<>() : savedBytes;
+                savedBytes.put(accepted.size() - 1, saved);
+            }
             return null;
         } catch (MalformedException e) {
             return new Refusal(Errors.INVALID_RECORD, String.valueOf(e.getMessage()));

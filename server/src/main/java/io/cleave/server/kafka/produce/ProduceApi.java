@@ -46,6 +46,11 @@ public final class ProduceApi {
     public static final Refusal BACK_THROUGH_GATEWAY =
             new Refusal(Errors.FENCED_LEADER_EPOCH, "the producer itself must send this again; nothing was stored");
 
+    /** A carrier's answer may take long, and a connection is answered in order. Only a gateway is told this. */
+    public static final Refusal NEEDS_OWN_CONNECTION = new Refusal(
+            Errors.PREFERRED_LEADER_NOT_AVAILABLE,
+            "send a carrier's batches over another connection; nothing was stored");
+
     private static final Refusal NOT_ITS_ID =
             new Refusal(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED, "the token doesn't permit this transactional id");
 
@@ -285,6 +290,9 @@ public final class ProduceApi {
             Refusal refusal = Math.abs(acks) > 1
                     ? BAD_ACKS
                     : decisions == null ? Refusal.of(partition) : decisions.refusalOf(partition);
+            if (refusal == null && request.tags().mustNotWaitForCarriers() && broker.isKnownCarrier(partition.hash())) {
+                refusal = NEEDS_OWN_CONNECTION;
+            }
             if (refusal == null) {
                 // A gateway that was paused may pass on a batch long after its topic was deleted. Its clients create
                 // topics as they do on Kafka, by asking for metadata.
@@ -313,6 +321,9 @@ public final class ProduceApi {
         private void fillIn(List<Appended> results) {
             for (int i = 0; i < results.size(); i++) {
                 Appended result = results.get(i);
+                if (result.addedByCopies() > 0) {
+                    request.access().principal().chargeWritten(result.addedByCopies() + checker.savedByCompression(i));
+                }
                 int place = awaited.getInt(i);
                 Refusal refusal = refusalOf(checker.accepted().get(i), kinds.get(i), result);
                 if (refusal == null) {

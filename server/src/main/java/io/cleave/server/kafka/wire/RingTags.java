@@ -13,12 +13,14 @@ public final class RingTags {
     private OptionalLong ringVersion = OptionalLong.empty();
     private long routeVersion = Broker.NO_RING;
     private boolean forStockProducers;
+    private boolean mustNotWaitForCarriers;
 
     RingTags() {}
 
     public void note(List<RawTaggedField> fields) {
         for (RawTaggedField field : fields) {
             forStockProducers |= field.tag() == Tags.FOR_STOCK_PRODUCERS;
+            mustNotWaitForCarriers |= field.tag() == Tags.FOR_STOCK_PRODUCERS && field.size() > 0;
             if (field.tag() == Tags.RING_VERSION) {
                 ringVersion = OptionalLong.of(versionIn(field));
             } else if (field.tag() == Tags.ROUTE_VERSION) {
@@ -58,5 +60,9 @@ public final class RingTags {
     /** The version by which the client was sent to the owner, as a {@link Broker} takes it. */
     public long route() {
         return routeVersion == Broker.NO_RING ? ring() : routeVersion;
+    }
+
+    public boolean mustNotWaitForCarriers() {
+        return mustNotWaitForCarriers;
     }
 }

@@ -26,7 +26,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The table in which this process last saw the retention, the gate of expiry or the tokens change, for the {@link LostSettings} of a new
+ * The table in which this process last saw the retention, the gate of expiry, the families or the tokens change, for the {@link LostSettings} of a new
  * epoch. A revocation stays in it for as long as the cluster's table lacks it. It is also saved when the {@link PossibleHolders}
  * change, and keeps those that a restored table lacks. It is saved in the background. Thread-safe.
  */
@@ -120,6 +120,7 @@ public final class SettingsFile implements AutoCloseable {
                 && latest.retention().equals(table.retention())
                 && latest.rounds().gated() == table.rounds().gated()
                 && latest.tokens().equals(table.tokens())
+                && latest.families().equals(table.families())
                 && PossibleHolders.among(latest.members()).equals(PossibleHolders.among(table.members()));
         if (!same && !saver.isShutdown()) {
             latest = table;

@@ -72,6 +72,15 @@ class KafkaFeedBatchTest {
         assertThat(origins()).containsExactly(4L, 8L);
     }
 
+    @Test
+    void noCopyInflatesBeyondWhatTheFeedsNextOwnerCanRead() {
+        StoredBatch source = batchOf(Compression.zstd().build(), 0, new byte[Batches.MAX_INFLATED_BYTES - 30]);
+
+        assertThat(feed.add(MEMBER, source, 0)).isEqualTo(1);
+        assertThat(origins()).containsExactly(0L);
+        assertThat(records().get(0).headers()[0].key()).isEqualTo(KafkaFeedBatch.MISSING);
+    }
+
     private static StoredBatch batchOf(Compression compression, long offset, byte[]... values) {
         SimpleRecord[] records =
                 Stream.of(values).map(value -> new SimpleRecord(5, null, value)).toArray(SimpleRecord[]::new);

@@ -1,0 +1,51 @@
+package io.cleave.core.lifecycle;
+
+import io.cleave.core.table.Family;
+import io.cleave.core.table.FormatLevel;
+import io.cleave.core.table.Table;
+
+/** The names of carriers and feeds. If a client's first use made an ordinary topic of one, its records would go nowhere. */
+public final class ReservedNames {
+    private ReservedNames() {}
+
+    /** Whether only an explicit request may create the topic. */
+    public static boolean include(String topic, Table table) {
+        for (Family entry : table.familyEntries()) {
+            if (topic.equals(entry.prefix()) ? mayHaveHadCarrier(entry, table) : isFeedOf(entry, topic)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether the table says otherwise about that carrier, and can be told. */
+    public static boolean isNews(String carrier, boolean exists, Table table) {
+        Family entry = table.familyEntry(carrier);
+        return table.formatLevel() >= FormatLevel.FIFTH
+                && entry.notes().hasCarrier() != exists
+                && (!exists || entry.isDeclared() || undeclaredEntries(table) < Family.MAX_NOTED_CARRIERS);
+    }
+
+    /** Until then a deleted carrier's name stays reserved, so that it can be created anew while its producers run. */
+    public static boolean areScarce(Table table) {
+        return undeclaredEntries(table) > Family.MAX_NOTED_CARRIERS / 2;
+    }
+
+    private static long undeclaredEntries(Table table) {
+        return table.familyEntries().stream()
+                .filter(entry -> !entry.isDeclared())
+                .count();
+    }
+
+    /** Below level 5 nothing says whether a family's carrier has been lost. */
+    private static boolean mayHaveHadCarrier(Family entry, Table table) {
+        return entry.notes().hasCarrier()
+                || (table.formatLevel() < FormatLevel.FIFTH && Losses.firstSettingsVersion(table) > 0);
+    }
+
+    private static boolean isFeedOf(Family entry, String topic) {
+        return entry.feedLife() != 0
+                && topic.endsWith(Family.FEED_SUFFIX)
+                && topic.equals(Family.feedName(entry.prefix()));
+    }
+}
