@@ -102,7 +102,8 @@ public final class TopicTrimmer {
             return new TopicStateResult(Outcome.DISK_FULL, null);
         }
         state.unfed.enrol(topic);
-        if (topic.deleteBefore(deletion.beforeOffset())) {
+        long offset = deletion.beforeOffset();
+        if (offset == RecordDeletion.UNDO ? topic.undelete() : topic.deleteBefore(offset)) {
             state.unfed.letGoIfUnfed(topic);
             store.replaceWith(topic);
         }
