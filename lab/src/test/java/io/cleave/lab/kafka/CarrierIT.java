@@ -145,9 +145,25 @@ class CarrierIT {
         }
     }
 
+    @Test
+    void aMemberGetsTheTimeThatItsCarrierHasStamped() throws Exception {
+        createCarrier("stamped.", Map.of("carrier", "true", "message.timestamp.type", "LogAppendTime"));
+        long told;
+        try (var producer = stock.producer(Map.of())) {
+            told = producer.send(new ProducerRecord<>("stamped.", 0, 1234L, "stamped.1", "value")).get().timestamp();
+        }
+        try (var consumer = stock.consumerOf(List.of("stamped.1"))) {
+            assertThat(consumer.poll(Stock.TIMEOUT).iterator().next().timestamp()).isEqualTo(told).isNotEqualTo(1234);
+        }
+    }
+
     private static void createCarrier(String name) throws Exception {
+        createCarrier(name, Map.of("carrier", "true"));
+    }
+
+    private static void createCarrier(String name, Map<String, String> settings) throws Exception {
         try (Admin admin = stock.admin()) {
-            admin.createTopics(List.of(new NewTopic(name, 4, (short) 3).configs(Map.of("carrier", "true"))))
+            admin.createTopics(List.of(new NewTopic(name, 4, (short) 3).configs(settings)))
                     .all()
                     .get();
         }

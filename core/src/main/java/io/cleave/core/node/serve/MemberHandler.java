@@ -72,11 +72,11 @@ public final class MemberHandler {
             return Carried.Reply.of(Outcome.FEED_LAGS);
         }
         Outcome obstacle = found == null ? obstacleToCreating(member) : obstacleIn(found, errand);
+        if (obstacle == Outcome.OK && state.log.isOutOfSpace()) {
+            return Carried.Reply.of(Outcome.DISK_FULL);
+        }
         if (obstacle != Outcome.OK || (found != null && CarrierMarks.of(found, errand.stream()) != CarrierMarks.NONE)) {
             return Carried.Reply.of(obstacle);
-        }
-        if (state.log.isOutOfSpace()) {
-            return Carried.Reply.of(Outcome.DISK_FULL);
         }
         if (!tickets.canJudge(errand.ticket(), epoch)
                 || tickets.isOlderThanDeletion(errand.ticket(), epoch, member.hash())) {
