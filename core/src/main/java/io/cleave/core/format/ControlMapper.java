@@ -37,7 +37,7 @@ final class ControlMapper {
             proto.setRetentionPledge(RoundsMapper.toProto(pledge));
         } else if (control instanceof Control.CarrierNews news) {
             proto.setCarrierNews(
-                    ControlProto.CarrierNews.newBuilder().setName(news.name()).setExists(news.exists()));
+                    ControlProto.CarrierNews.newBuilder().setName(news.name()).setPartitions(news.partitions()));
         } else if (control instanceof Control.InZone placed) {
             proto.setInZone(ControlProto.InZone.newBuilder()
                     .setFrom(TableMapper.toProto(placed.from()))
@@ -81,7 +81,7 @@ final class ControlMapper {
             case LEAVING -> fromProto(proto.getLeaving());
             case CARRIER_NEWS ->
                 new Control.CarrierNews(
-                        proto.getCarrierNews().getName(), proto.getCarrierNews().getExists());
+                        proto.getCarrierNews().getName(), proto.getCarrierNews().getPartitions());
             case IN_ZONE ->
                 new Control.InZone(
                         TableMapper.fromProto(proto.getInZone().getFrom()),

@@ -360,7 +360,7 @@ public final class TableMapper {
                 .setUnlisted(family.unlisted())
                 .setFeedLife(family.feedLife())
                 .setFeedPartitions(family.feedPartitions())
-                .setHasCarrier(family.notes().hasCarrier())
+                .setCarrierPartitions(family.notes().carrierPartitions())
                 .setRemovedFeedLife(family.notes().removedFeedLife())
                 .setRemovedFeedSpent(family.notes().isRemovedFeedSpent())
                 .build();
@@ -372,6 +372,7 @@ public final class TableMapper {
                 proto.getUnlisted(),
                 proto.getFeedLife(),
                 proto.getFeedPartitions(),
-                new Family.Notes(proto.getHasCarrier(), proto.getRemovedFeedLife(), proto.getRemovedFeedSpent()));
+                new Family.Notes(
+                        proto.getCarrierPartitions(), proto.getRemovedFeedLife(), proto.getRemovedFeedSpent()));
     }
 }

@@ -1,14 +1,20 @@
 package io.cleave.core.lifecycle;
 
+import io.cleave.core.protocol.TopicOrder;
+import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.Family;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Table;
+import io.cleave.core.topic.TopicAction;
+import io.cleave.core.topic.settings.TopicSetting;
+import io.cleave.core.topic.settings.TopicSettings;
+import java.util.Map;
 
 /** The names of carriers and feeds. If a client's first use made an ordinary topic of one, its records would go nowhere. */
 public final class ReservedNames {
     private ReservedNames() {}
 
-    /** Whether only an explicit request may create the topic. */
+    /** Whether only an explicit request may make an ordinary topic of it. */
     public static boolean include(String topic, Table table) {
         for (Family entry : table.familyEntries()) {
             if (topic.equals(entry.prefix()) ? mayHaveHadCarrier(entry, table) : isFeedOf(entry, topic)) {
@@ -18,12 +24,24 @@ public final class ReservedNames {
         return false;
     }
 
+    /** For a client that wants the topic created if it is missing. A lost carrier starts again empty, as other topics do. */
+    public static TopicOrder automaticCreation(PartitionRef first, Table table) {
+        if (!include(first.topic(), table)) {
+            return TopicOrder.of(TopicAction.CREATE, first);
+        }
+        int partitions = table.familyEntry(first.topic()).notes().carrierPartitions();
+        return partitions > 0
+                ? TopicOrder.of(TopicAction.CREATE, first, partitions)
+                        .with(new TopicSettings(1, Map.of(TopicSetting.CARRIER, 1L)))
+                : TopicOrder.of(TopicAction.CHECK, first);
+    }
+
     /** Whether the table says otherwise about that carrier, and can be told. */
-    public static boolean isNews(String carrier, boolean exists, Table table) {
+    public static boolean isNews(String carrier, int partitions, Table table) {
         Family entry = table.familyEntry(carrier);
         return table.formatLevel() >= FormatLevel.FIFTH
-                && entry.notes().hasCarrier() != exists
-                && (!exists || entry.isDeclared() || undeclaredEntries(table) < Family.MAX_NOTED_CARRIERS);
+                && entry.notes().carrierPartitions() != partitions
+                && (table.familyEntries().contains(entry) || undeclaredEntries(table) < Family.MAX_NOTED_CARRIERS);
     }
 
     /** Until then a deleted carrier's name stays reserved, so that it can be created anew while its producers run. */
@@ -39,7 +57,7 @@ public final class ReservedNames {
 
     /** Below level 5 nothing says whether a family's carrier has been lost. */
     private static boolean mayHaveHadCarrier(Family entry, Table table) {
-        return entry.notes().hasCarrier()
+        return entry.notes().carrierPartitions() != 0
                 || (table.formatLevel() < FormatLevel.FIFTH && Losses.firstSettingsVersion(table) > 0);
     }
 

@@ -19,19 +19,20 @@ public record Family(String prefix, boolean unlisted, long feedLife, int feedPar
     /**
      * What the table remembers of a prefix from {@link FormatLevel#FIFTH} on.
      *
-     * @param hasCarrier whether the prefix has been a carrier's name, which outlasts that topic's loss
+     * @param carrierPartitions of the carrier that has the prefix as its name, even if that is lost. Otherwise 0 or {@link #DELETED}
      * @param removedFeedLife of the feed that the family had when it was removed, or 0
      * @param isRemovedFeedSpent whether another feed has covered any of its members since, which then forget how far it had got
      */
-    public record Notes(boolean hasCarrier, long removedFeedLife, boolean isRemovedFeedSpent) {
-        public static final Notes NONE = new Notes(false, 0, false);
+    public record Notes(int carrierPartitions, long removedFeedLife, boolean isRemovedFeedSpent) {
+        public static final Notes NONE = new Notes(0, 0, false);
+        public static final int DELETED = -1;
 
-        public Notes withCarrier(boolean has) {
-            return new Notes(has, removedFeedLife, isRemovedFeedSpent);
+        public Notes withCarrier(int partitions) {
+            return new Notes(partitions, removedFeedLife, isRemovedFeedSpent);
         }
 
         public Notes withRemovedFeed(long life, boolean isSpent) {
-            return new Notes(hasCarrier, life, isSpent);
+            return new Notes(carrierPartitions, life, isSpent);
         }
     }
 

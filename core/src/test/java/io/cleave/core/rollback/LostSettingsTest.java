@@ -79,7 +79,7 @@ class LostSettingsTest {
 
     @Test
     void aFeedAndACarrierThatAreNewerThanTheBackupStay() {
-        Family family = new Family("a.", false, 7, 2).with(Family.Notes.NONE.withCarrier(true));
+        Family family = new Family("a.", false, 7, 2).with(Family.Notes.NONE.withCarrier(4));
         Table later = after(BACKED_UP, new Change.RaiseFormatLevel(FormatLevel.FIFTH), new Change.PutFamily(family));
 
         assertThat(restoredWith(later).families()).containsExactly(family);

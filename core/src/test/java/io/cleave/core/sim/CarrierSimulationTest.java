@@ -5,6 +5,7 @@ import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.lifecycle.ReservedNames;
 import io.cleave.core.node.Node;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.protocol.Carried;
@@ -209,8 +210,13 @@ class CarrierSimulationTest {
             var unused = new CarrierClients(s.cluster);
             NodeHost owner = s.ownerOf(CARRIER.topic());
             s.world.runFor(SECOND);
+            assertThat(ReservedNames.automaticCreation(CARRIER, s.table()))
+                    .returns(CarrierClients.PARTITIONS, TopicOrder::count)
+                    .matches(order -> order.settings().isCarrier());
             s.delete(owner, CARRIER.topic());
             s.world.runFor(2 * SECOND);
+            assertThat(ReservedNames.automaticCreation(CARRIER, s.table()).action())
+                    .isEqualTo(TopicAction.CHECK);
             Append first = new Append(
                     CARRIER,
                     true,

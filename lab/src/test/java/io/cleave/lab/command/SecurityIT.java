@@ -34,6 +34,8 @@ import java.util.Properties;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
@@ -203,6 +205,28 @@ class SecurityIT {
 
         asOperator("token", "revoke", "shop");
         assertThat(asOperator("token", "list")).contains("viewer").doesNotContain("shop");
+    }
+
+    @Test
+    void aTokenPaysForWhatItsCarrierInflates(@TempDir Path folder) throws Exception {
+        asOperator(
+                "token", "add", "packer", "--prefix", "packed.", "--write-rate", "100KB", "--dir", folder.toString());
+        Files.copy(folder.resolve("packer.properties"), keys.path().resolve("packer.properties"));
+        var settings = settingsOf("packer");
+        try (Admin admin = Admin.create(settings)) {
+            admin.createTopics(List.of(new NewTopic("packed.", 1, (short) 3).configs(Map.of("carrier", "true"))))
+                    .all()
+                    .get();
+        }
+        settings.put("compression.type", "zstd");
+        try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+            producer.send(new ProducerRecord<>("packed.", "packed.1", "z".repeat(900_000)))
+                    .get();
+            assertThat(producer.metrics().values())
+                    .filteredOn(metric -> metric.metricName().name().equals("produce-throttle-time-max"))
+                    .anyMatch(metric -> (double) metric.metricValue() > 0);
+        }
+        asOperator("token", "revoke", "packer");
     }
 
     private static String asOperator(String... command) throws Exception {

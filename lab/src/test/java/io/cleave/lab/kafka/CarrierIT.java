@@ -150,10 +150,14 @@ class CarrierIT {
         createCarrier("stamped.", Map.of("carrier", "true", "message.timestamp.type", "LogAppendTime"));
         long told;
         try (var producer = stock.producer(Map.of())) {
-            told = producer.send(new ProducerRecord<>("stamped.", 0, 1234L, "stamped.1", "value")).get().timestamp();
+            told = producer.send(new ProducerRecord<>("stamped.", 0, 1234L, "stamped.1", "value"))
+                    .get()
+                    .timestamp();
         }
         try (var consumer = stock.consumerOf(List.of("stamped.1"))) {
-            assertThat(consumer.poll(Stock.TIMEOUT).iterator().next().timestamp()).isEqualTo(told).isNotEqualTo(1234);
+            assertThat(consumer.poll(Stock.TIMEOUT).iterator().next().timestamp())
+                    .isEqualTo(told)
+                    .isNotEqualTo(1234);
         }
     }
 

@@ -139,8 +139,12 @@ class FeedIT {
         cleave(0, "family", "add", "hidden.", "--unlisted", "--feed", "1");
         cleave(1, "family", "add", "hidden.eu.", "--feed", "1");
         try (Admin admin = stock.admin()) {
-            admin.createTopics(List.of(new NewTopic("hidden.1", 1, (short) 3))).all().get();
-            assertThat(admin.listTopics().names().get()).filteredOn(name -> name.startsWith("hidden.")).containsExactly("hidden._all");
+            admin.createTopics(List.of(new NewTopic("hidden.1", 1, (short) 3)))
+                    .all()
+                    .get();
+            assertThat(admin.listTopics().names().get())
+                    .filteredOn(name -> name.startsWith("hidden."))
+                    .containsExactly("hidden._all");
         }
     }
 

@@ -17,7 +17,7 @@ public final class UnnotedCarriers {
     private static final long INTERVAL_MS = 100;
 
     private final TermClock time;
-    private final Map<String, Boolean> told = new LinkedHashMap<>();
+    private final Map<String, Integer> told = new LinkedHashMap<>();
     private long dueAt;
 
     public UnnotedCarriers(TermClock time) {
@@ -25,19 +25,22 @@ public final class UnnotedCarriers {
     }
 
     public void heard(Control.CarrierNews news) {
-        if (TopicNames.isLegal(news.name()) && told.size() < Family.MAX_NOTED_CARRIERS) {
-            told.put(news.name(), news.exists());
+        if (TopicNames.isLegal(news.name())
+                && news.partitions() >= Family.Notes.DELETED
+                && news.partitions() <= TopicNames.MAX_PARTITIONS
+                && told.size() < Family.MAX_NOTED_CARRIERS) {
+            told.put(news.name(), news.partitions());
         }
     }
 
     public void record(CommitDraft draft, Table table) {
         while (!told.isEmpty() && time.now() >= dueAt) {
             String name = told.keySet().iterator().next();
-            boolean exists = Objects.requireNonNull(told.remove(name));
-            if (ReservedNames.isNews(name, exists, table)) {
+            int partitions = Objects.requireNonNull(told.remove(name));
+            if (ReservedNames.isNews(name, partitions, table)) {
                 Family entry = table.familyEntry(name);
-                FamilyChanges.put(entry.with(entry.notes().withCarrier(exists)), draft);
-                draft.because("the topic " + name + (exists ? " is a carrier" : " is no longer a carrier"));
+                FamilyChanges.put(entry.with(entry.notes().withCarrier(partitions)), draft);
+                draft.because("the topic " + name + (partitions > 0 ? " is a carrier" : " is no longer a carrier"));
                 dueAt = time.now() + INTERVAL_MS;
             }
         }

@@ -13,7 +13,7 @@ import java.util.Set;
 
 /** Keeps the table's {@link ReservedNames} up with the carriers whose partitions 0 are served here. */
 final class CarrierReporter {
-    private static final long INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+    private static final long INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
 
     private final OwnerState state;
     private final Network network;
@@ -31,7 +31,7 @@ final class CarrierReporter {
     /** For a carrier's partition that is served here. */
     void lookAt(Topic topic) {
         if (topic.partition() == 0 && seen.add(topic.name())) {
-            tell(topic.name(), true);
+            tell(topic.name(), partitionsOf(topic));
         }
     }
 
@@ -44,19 +44,27 @@ final class CarrierReporter {
         seen.clear();
         for (Family entry : state.table().familyEntries()) {
             long hash = TopicNames.hash(entry.prefix());
-            Topic topic = entry.notes().hasCarrier() && state.serves(hash) ? state.topics.get(hash) : null;
-            if (topic != null
-                    && (topic.isDeleted()
-                            ? ReservedNames.areScarce(state.table())
-                            : !topic.settings().isCarrier())) {
-                tell(entry.prefix(), false);
+            int noted = entry.notes().carrierPartitions();
+            if (noted != 0 && state.serves(hash)) {
+                Topic topic = state.topics.get(hash);
+                int partitions = topic == null ? noted : partitionsOf(topic);
+                tell(
+                        entry.prefix(),
+                        partitions == Family.Notes.DELETED && ReservedNames.areScarce(state.table()) ? 0 : partitions);
             }
         }
     }
 
-    private void tell(String carrier, boolean exists) {
-        if (ReservedNames.isNews(carrier, exists, state.table())) {
-            network.send(state.table().leader().peer(), new Control.CarrierNews(carrier, exists));
+    private static int partitionsOf(Topic first) {
+        if (first.isDeleted() || first.partitioning().deleting()) {
+            return Family.Notes.DELETED;
+        }
+        return first.settings().isCarrier() ? first.partitioning().target() : 0;
+    }
+
+    private void tell(String carrier, int partitions) {
+        if (ReservedNames.isNews(carrier, partitions, state.table())) {
+            network.send(state.table().leader().peer(), new Control.CarrierNews(carrier, partitions));
         }
     }
 }

@@ -222,9 +222,11 @@ public final class MetadataApi {
                 boolean creates = mayCreate
                         && topic.hasName()
                         && !InternalTopics.include(topic.topic())
-                        && !ReservedNames.include(topic.topic(), tables.get())
                         && request.access().scope().permits(Permission.WRITE, topic.topic());
-                orders.add(TopicOrder.of(creates ? TopicAction.CREATE : TopicAction.CHECK, topic));
+                orders.add(
+                        creates
+                                ? ReservedNames.automaticCreation(topic, tables.get())
+                                : TopicOrder.of(TopicAction.CHECK, topic));
             }
         }
         return lookups.submit(orders, request.lateness()::isStillWanted, thread)
