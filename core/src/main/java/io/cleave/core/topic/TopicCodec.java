@@ -102,7 +102,7 @@ public final class TopicCodec {
         TopicTransactions transactions = topic.transactions();
         return (topic.isDeleted() ? DELETED : 0)
                 | (transactions == null ? 0 : transactions.flags())
-                | (topic.settings.version() > 0 || topic.deletedBefore > 0 ? HAS_SETTINGS : 0)
+                | (topic.settings.version() > 0 || topic.deletedBefore > 0 || topic.ages != null ? HAS_SETTINGS : 0)
                 | (topic.partition() > 0 || topic.partitioning.target() > 1 ? PARTITIONED : 0)
                 | (topic.changes != null && formatLevel >= FormatLevel.SECOND ? HAS_CHANGES : 0)
                 | (topic.settings.partitions() > 0 && formatLevel >= FormatLevel.SECOND ? HAS_COUNT : 0)

@@ -10,7 +10,9 @@ import io.cleave.core.log.LogReader;
 import io.cleave.core.log.Logs;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.RecordKind;
+import io.cleave.core.node.recovery.Replay;
 import io.cleave.core.node.state.Transfer;
+import io.cleave.core.ring.HashRanges;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.LogCut;
 import io.cleave.core.table.Table;
@@ -143,6 +145,16 @@ final class FakeLogs implements LogLayer {
 
     void freeDisks() {
         whenFull.forEach(writer -> writer.accept(false));
+    }
+
+    /** From its last checkpoint to its last durable entry. */
+    Replay replay(Incarnation writer) {
+        Log log = log(writer.logId());
+        Replay replay = new Replay(writer.logId(), HashRanges.ALL);
+        for (long entry = log.replayFrom; entry < log.durable; entry++) {
+            replay.apply(entry, durableEntry(writer.logId(), entry));
+        }
+        return replay;
     }
 
     void lose(Incarnation writer) {

@@ -52,6 +52,7 @@ class FamilySimulationTest {
         private final FamilyHistory history;
         private final InsistentClient admin;
         private boolean isDeclared;
+        private int replaysCompared;
 
         Run(World world) {
             this.world = world;
@@ -87,6 +88,7 @@ class FamilySimulationTest {
                     cluster.nemesis.start(world.between(SECOND, 10 * SECOND));
                 }
                 playEpisode(episode < 3);
+                replaysCompared += ReplayAudit.check(cluster);
             }
             operator.stop();
             cluster.heal();
@@ -206,6 +208,7 @@ class FamilySimulationTest {
         }
 
         private void check() {
+            world.require(replaysCompared > 0, () -> "no replay was compared");
             history.stop();
             admin.awaitAnswers();
             List<FedRecord> feed = history.feed(family);

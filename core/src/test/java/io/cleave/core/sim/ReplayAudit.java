@@ -1,0 +1,62 @@
+package io.cleave.core.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cleave.core.bytes.ByteWriter;
+import io.cleave.core.item.ItemMap;
+import io.cleave.core.node.state.OwnerState;
+import io.cleave.core.ring.HashRange;
+import io.cleave.core.topic.Topic;
+import java.util.ArrayList;
+import java.util.List;
+import org.assertj.core.extractor.Extractors;
+
+/**
+ * Compares an owner's topics, field by field, with what its heir would replay. Comparing their encodings would miss a field that
+ * is never written.
+ */
+final class ReplayAudit {
+    /** Each owner works these out anew, or may do without them. */
+    private static final String[] UNSTORED = {
+        "ages.counting", "ages.countedAtNanos", "ages.countedAtMillis", "ages.marks.ageMs", "rare.counters", "changes"
+    };
+
+    private ReplayAudit() {}
+
+    /** Between two of the hosts' tasks. Returns how many topics it has compared. */
+    static int check(Cluster cluster) {
+        int compared = 0;
+        for (NodeHost host : cluster.nodes) {
+            if (host.isServing()) {
+                List<OwnerState> states = new ArrayList<>();
+                host.callNow(node ->
+                        states.add((OwnerState) Extractors.byName("owner.state").apply(node)));
+                compared += check(states.get(0), cluster.fakeLogs());
+            }
+        }
+        return compared;
+    }
+
+    private static int check(OwnerState state, FakeLogs logs) {
+        ItemMap replayed = logs.replay(state.self).takeTopics(HashRange.ALL);
+        List<Topic> durable = new ArrayList<>();
+        state.topics.scan(HashRange.ALL, 0, (item, stamp) -> {
+            if (item instanceof Topic topic
+                    && state.served(topic.hash()) == topic
+                    && state.table().partitionOf(topic.hash()).isSettled()
+                    && state.log.isDurable(stamp)) {
+                durable.add(topic);
+            }
+            return true;
+        });
+        for (Topic topic : durable) {
+            assertThat(replayed.get(topic.hash()))
+                    .as("the replay of %s", topic.name())
+                    .usingRecursiveComparison()
+                    .withEqualsForType((one, other) -> one.view().equals(other.view()), ByteWriter.class)
+                    .ignoringFields(UNSTORED)
+                    .isEqualTo(topic);
+        }
+        return durable.size();
+    }
+}
