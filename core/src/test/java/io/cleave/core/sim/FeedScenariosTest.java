@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.OperatorAnswer;
 import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.node.Node;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.node.state.NodeSettings;
@@ -356,6 +357,23 @@ class FeedScenariosTest {
             assertThat(f.s.ask(new OperatorRequest.AddFamily(f.clients.family, "operator")))
                     .isInstanceOf(OperatorAnswer.Refused.class);
             assertThat(f.s.table().families()).isEmpty();
+        });
+    }
+
+    @Test
+    void aFeedRepeatsNothingThoughItsOwnCopyExpiredBeforeItsReceiptArrived() {
+        Family.run(f -> {
+            f.s.cluster.askForTheGate();
+            f.s.cluster.fakeLogs().expiry.start(f.s.cluster, Duration.ofSeconds(2));
+            f.hold(message -> message instanceof Fed.Receipts || message instanceof Carried.Replies);
+            f.append();
+            f.s.world.runFor(25 * SECOND);
+            f.feedsOwner.crash();
+            f.s.world.runFor(5 * SECOND);
+            List<FedRecord> feed = f.feedAfterAWhile();
+            assertThat(feed).isNotEmpty();
+            KnownBug.stillShows(
+                    "feed-repeats-after-its-own-expiry", () -> assertThat(feed).hasSize(1));
         });
     }
 
