@@ -141,6 +141,15 @@ public final class Table {
         return state.families();
     }
 
+    public boolean hasFeedFor(String member) {
+        for (Family family : state.families()) {
+            if (family.feedLife() != 0 && member.startsWith(family.prefix())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** An empty one if the table has none. */
     public Family familyEntry(String prefix) {
         return state.families().stream()

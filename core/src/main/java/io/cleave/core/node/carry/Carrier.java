@@ -261,7 +261,7 @@ final class Carrier {
         for (KeyedParts.Part part : parts.parts()) {
             String member = part.member().topic();
             bytes += PART_HEADER_BYTES
-                    + (state.unfed.hasFeed(member) ? FeedBatch.bytesAdded(member, part.records()) : 0);
+                    + (state.table().hasFeedFor(member) ? FeedBatch.bytesAdded(member, part.records()) : 0);
         }
         return bytes;
     }

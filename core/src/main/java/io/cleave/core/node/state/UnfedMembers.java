@@ -141,10 +141,6 @@ public final class UnfedMembers {
         return false;
     }
 
-    public boolean hasFeed(String member) {
-        return !feeds.isEmpty() && feeds.stream().anyMatch(feed -> member.startsWith(feed.family.prefix()));
-    }
-
     public Optional<Family> heldBack() {
         return feeds.stream().filter(Feed::lags).map(feed -> feed.family).findFirst();
     }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -69,8 +70,9 @@ public final class BatchChecker {
         return accepted;
     }
 
-    int savedByCompression(int acceptedIndex) {
-        return savedBytes == null ? 0 : savedBytes.getOrDefault(acceptedIndex, 0);
+    /** The bytes that compression saves in that batch. They are given only once, so that they are charged only once. */
+    int takeSavedBytes(int acceptedIndex) {
+        return savedBytes == null ? 0 : Objects.requireNonNullElse(savedBytes.remove(acceptedIndex), 0);
     }
 
     /** Frees the megabytes that it may have kept for inflating. It can go on checking afterwards. */

@@ -60,6 +60,7 @@ public final class ProduceApi {
     private static final int BATCHES_PER_TURN = 256;
 
     private final Broker broker;
+    private final Supplier<Table> tables;
     private final Relaying relaying;
     private final TopicAuthorizer authorizer;
     private final RingUpdates ringUpdates;
@@ -82,6 +83,7 @@ public final class ProduceApi {
         rebatched = new RebatchedRetries(broker, logs);
         destinations = new DestinationHints(self, tables);
         this.broker = broker;
+        this.tables = tables;
         this.relaying = relaying;
         this.authorizer = authorizer;
         this.ringUpdates = ringUpdates;
@@ -133,6 +135,11 @@ public final class ProduceApi {
             }
         }
         return false;
+    }
+
+    /** As far as that is known before its owner has seen it. */
+    private boolean willBeCopied(PartitionRef partition) {
+        return broker.isKnownCarrier(partition.hash()) || tables.get().hasFeedFor(partition.topic());
     }
 
     public static ByteBuffer batchOf(PartitionProduceData partition) {
@@ -308,6 +315,10 @@ public final class ProduceApi {
             }
             if (refusal == null) {
                 awaited.add(place);
+                if (Batches.isCompressed(batchOf(data)) && willBeCopied(partition)) {
+                    // By the time of its answer, the connection could have begun hundreds more.
+                    request.access().principal().chargeWritten(checker.takeSavedBytes(awaited.size() - 1));
+                }
                 kinds.add(request.tags().isFromGateway() ? ProducerKind.taggedOn(data) : clientsKind);
             } else {
                 refuse(place, refusal);
@@ -322,7 +333,7 @@ public final class ProduceApi {
             for (int i = 0; i < results.size(); i++) {
                 Appended result = results.get(i);
                 if (result.addedByCopies() > 0) {
-                    request.access().principal().chargeWritten(result.addedByCopies() + checker.savedByCompression(i));
+                    request.access().principal().chargeWritten(result.addedByCopies() + checker.takeSavedBytes(i));
                 }
                 int place = awaited.getInt(i);
                 Refusal refusal = refusalOf(checker.accepted().get(i), kinds.get(i), result);
