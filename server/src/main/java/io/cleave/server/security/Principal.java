@@ -81,6 +81,12 @@ public final class Principal {
         }
     }
 
+    /** For what a change to a topic has put into a log. Returns the nanoseconds until that is paid for. */
+    public long chargeTopicWrite(int bytes) {
+        Throttles current = throttles;
+        return current == null ? 0 : current.topicWrites().charge(bytes);
+    }
+
     /** A token with a scope or a quota on bytes must leave as many connections free as it has, so it can't lock others out. */
     public boolean mayConnect(int freeAfterwards) {
         return (!limited && throttles == null) || connections.size() < freeAfterwards;

@@ -4,20 +4,23 @@ package io.cleave.server.security;
  * One token's throttles at one server. Every request's bytes count against exactly one of the first three.
  *
  * @param groupWrites for the bytes that its requests about groups put into the log
+ * @param topicWrites the same for its changes to topics, in whichever node's log
  */
-public record Throttles(Throttle writes, Throttle reads, Throttle others, Throttle groupWrites) {
+public record Throttles(Throttle writes, Throttle reads, Throttle others, Throttle groupWrites, Throttle topicWrites) {
     public enum Kind {
         WRITE,
         READ,
         /** It counts as {@link #OTHER}, and also waits until what the token's groups have written is paid for. */
         GROUP_CHANGE,
-        /** Metadata, heartbeats and administration. */
+        /** The same, for what its changes to topics have written. */
+        TOPIC_CHANGE,
+        /** Metadata, heartbeats and questions. */
         OTHER
     }
 
-    /** For a server that stores no groups. */
+    /** For a server that has no log. */
     public Throttles(Throttle writes, Throttle reads, Throttle others) {
-        this(writes, reads, others, bytes -> 0);
+        this(writes, reads, others, bytes -> 0, bytes -> 0);
     }
 
     public Throttle of(Kind kind) {
@@ -25,6 +28,7 @@ public record Throttles(Throttle writes, Throttle reads, Throttle others, Thrott
             case WRITE -> writes;
             case READ -> reads;
             case GROUP_CHANGE -> bytes -> Math.max(others.charge(bytes), groupWrites.charge(0));
+            case TOPIC_CHANGE -> bytes -> Math.max(others.charge(bytes), topicWrites.charge(0));
             case OTHER -> others;
         };
     }
