@@ -36,5 +36,6 @@ A notice for every such member would flood a new feed in an old cluster. Nothing
 
 - The simulation's compacted member at first stored nothing, since its batches had no keys. Each kind of member must now have had a record acknowledged.
 - A seed that looked like a lost record was a member that sat out for 40 s. Its rest was four times the whole offer's duration, which a stalled feed had stretched. It now follows the read's.
+- The first fix went on in the same stream after a batch that had gone. One seed in a thousand showed the source of a move acknowledging that batch, since the raised marks made it look like a repeat. A gap now ends its stream.
 - Hiding undeclared entries from `Table.families` also hid them from `TableEditor`, so each change to a family dropped the others' notes.
 - `ReplayAudit` compares an owner's topics with a replay of its log, field by field. It showed at once that a topic without settings didn't store its records' ages.

@@ -12,6 +12,7 @@ import io.cleave.core.protocol.Carried;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.FormatLevel;
+import io.cleave.core.table.Split;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.Outcome;
@@ -22,6 +23,7 @@ import io.cleave.core.topic.settings.TopicSetting;
 import io.cleave.core.topic.settings.TopicSettings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -233,6 +235,36 @@ class CarrierSimulationTest {
             assertThat(s.manage(owner, TopicAction.CREATE, CARRIER.topic())).isEqualTo(Outcome.OK);
             s.world.runFor(2 * SECOND);
             assertThat(s.table().familyEntries()).isEmpty();
+        });
+    }
+
+    @Test
+    void aFormerOwnerStillDeliversWhatTheNextHasGivenUp() {
+        Scenario.idle(s -> {
+            CarrierClients clients = new CarrierClients(s.cluster);
+            s.cluster.fakeLogs().expiry.start(s.cluster, Duration.ofSeconds(2));
+            NodeHost former = s.ownerOf(CARRIER.topic());
+            List<Appended> told = new ArrayList<>();
+            loseDeliveries(s);
+            send(s, told::add, 0);
+            s.world.runFor(12 * SECOND);
+            s.start(new OperatorRequest.Move(
+                    s.partitionOf(CARRIER.topic()).id(),
+                    List.of(),
+                    new Split.Terms(1000, false, -1, "operator", ""),
+                    false));
+            s.awaitRest();
+            s.world.runFor(SECOND);
+            assertThat(s.ownerOf(CARRIER.topic()).logged).anyMatch(line -> line.contains("gives up"));
+
+            s.wire.drop(packet ->
+                    packet.message() instanceof Carried.Errands && packet.from().equals(former.address()));
+            assertThat(append(s, 0).outcome()).isEqualTo(Outcome.OK);
+            s.loseNothing();
+            s.world.runFor(2 * SECOND);
+
+            assertThat(told).extracting(Appended::outcome).containsExactly(Outcome.OK);
+            assertThat(clients.read(0)).hasSize(2);
         });
     }
 

@@ -191,12 +191,15 @@ final class Carrier {
     }
 
     private boolean hasCursorToStore() {
-        return cursor.deliveredTo() < deliveries.deliveredTo() && !state.log.isOutOfSpace() && isServed();
+        return cursor.deliveredTo() < deliveries.deliveredTo()
+                && !deliveries.hasGap()
+                && !state.log.isOutOfSpace()
+                && isServed();
     }
 
     /** What is left of the old stream goes first, to keep each member's order. */
     private boolean hasCurrentStream() {
-        if (cursor.lossVersion() != state.firstSettingsVersion() && deliveries.deliveredTo() == topic.end()) {
+        if (needsNewStream() && deliveries.deliveredTo() == topic.end()) {
             if (!asked.isEmpty()) {
                 refuseUnstored();
             }
@@ -206,7 +209,11 @@ final class Carrier {
                     topic.end()));
             deliveries = new Deliveries(cursor, courier);
         }
-        return cursor.lossVersion() == state.firstSettingsVersion();
+        return !needsNewStream();
+    }
+
+    private boolean needsNewStream() {
+        return cursor.lossVersion() != state.firstSettingsVersion() || deliveries.hasGap();
     }
 
     private void storeCursor(CarrierCursor changed) {

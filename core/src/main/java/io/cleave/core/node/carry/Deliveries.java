@@ -53,6 +53,7 @@ final class Deliveries {
     /** Errands of earlier rounds are void. */
     private int round;
 
+    private boolean hasGap;
     private long addedTo;
     private long deliveredTo;
     private long heapBytes;
@@ -66,6 +67,14 @@ final class Deliveries {
 
     long deliveredTo() {
         return deliveredTo;
+    }
+
+    /**
+     * Whether a batch couldn't be read. No later one may then be delivered in this stream: it would raise the marks, and an earlier
+     * owner that still has the missing batch would be told that its members have it too.
+     */
+    boolean hasGap() {
+        return hasGap;
     }
 
     long heapBytes() {
@@ -85,6 +94,7 @@ final class Deliveries {
     void addUndeliverable(long offset, long end, String why) {
         Batch batch = new Batch(end, KeyedParts.refused(Outcome.NO_SUCH_TOPIC));
         batch.obstacle = why;
+        hasGap = true;
         add(offset, batch);
     }
 

@@ -26,7 +26,11 @@ record UndeliveredBatches(PartitionRef carrier, Deliveries deliveries, NodeEnvir
 
     @Override
     public void take(long offset, long end, KeyedParts parts) {
-        deliveries.add(offset, end, parts);
+        if (deliveries.hasGap()) {
+            doWithout(offset, end, "follow some that have gone");
+        } else {
+            deliveries.add(offset, end, parts);
+        }
     }
 
     @Override
