@@ -2,7 +2,9 @@ package io.cleave.core;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -55,5 +57,12 @@ public final class Futures {
             }
         }.run();
         return done;
+    }
+
+    /** What went wrong, without the wrapper that a future puts round it. */
+    public static String messageOf(Throwable failure) {
+        Throwable cause =
+                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+        return Objects.requireNonNullElse(cause.getMessage(), cause.toString());
     }
 }

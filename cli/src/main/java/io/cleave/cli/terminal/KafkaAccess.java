@@ -75,6 +75,8 @@ public final class KafkaAccess {
         Map<String, Object> settings = settings();
         settings.put("max.block.ms", timeoutMs());
         settings.put("delivery.timeout.ms", timeoutMs());
+        // Kafka's producer would renumber the batches behind one that is refused, and have them stored.
+        settings.put("max.in.flight.requests.per.connection", 1);
         return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
     }
 

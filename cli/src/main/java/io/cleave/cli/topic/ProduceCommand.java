@@ -1,5 +1,6 @@
 package io.cleave.cli.topic;
 
+import com.google.common.collect.Iterators;
 import io.cleave.cli.terminal.Columns;
 import io.cleave.cli.terminal.ExitCodes;
 import io.cleave.cli.terminal.KafkaAccess;
@@ -8,11 +9,9 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.clients.producer.RecordMetadata;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -58,30 +57,26 @@ final class ProduceCommand implements Callable<Integer> {
     @Mixin
     private KafkaAccess kafka;
 
-    private final AtomicLong saved = new AtomicLong();
-    private final AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
-
     @Override
     public Integer call() throws Exception {
         Iterator<String> lines = values.isEmpty()
                 ? new InputLines(System.in)
                 : values.stream().map(ProduceCommand::asBytes).iterator();
         checkPartition();
-        try (var producer = kafka.producer()) {
-            while (failure.get() == null && lines.hasNext()) {
-                var unused = producer.send(recordOf(lines.next()), this::answered);
-            }
-        }
-        Exception failed = failure.get();
-        if (failed != null) {
+        OrderedSender sender = new OrderedSender(kafka.producer());
+        Optional<Exception> failure = sender.sendAll(Iterators.transform(lines, this::recordOf));
+        if (failure.isPresent()) {
             kafka.terminal()
-                    .aside("cleave: stopped at the first failure, with %s saved\n"
-                            .formatted(Columns.counted(saved.get(), "record")));
-            throw failed;
+                    .aside(
+                            "cleave: stopped at the first failure, with the first %s saved. The next %s may or may not be, and nothing later was sent\n"
+                                    .formatted(
+                                            Columns.counted(sender.saved(), "record"),
+                                            Columns.counted(sender.sent() - sender.saved(), "record")));
+            throw failure.get();
         }
         kafka.terminal()
                 .show(
-                        new Produced(topic, saved.get()),
+                        new Produced(topic, sender.saved()),
                         produced ->
                                 "Appended %s to %s.".formatted(Columns.counted(produced.records(), "record"), topic));
         return ExitCodes.OK;
@@ -101,14 +96,6 @@ final class ProduceCommand implements Callable<Integer> {
                 }
                 TopicReport.checkPartition(topic, partition, count);
             }
-        }
-    }
-
-    private void answered(RecordMetadata stored, @Nullable Exception refusal) {
-        if (refusal == null) {
-            saved.incrementAndGet();
-        } else {
-            failure.compareAndSet(null, refusal);
         }
     }
 

@@ -7,6 +7,7 @@ import io.cleave.core.log.RecordKind;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.zip.CRC32C;
 
 /**
@@ -43,6 +44,15 @@ public record ArchiveRecords(long hash, long life) {
 
     /** Those that hold {@code from} or come after it. */
     <B> List<B> batchesIn(byte[] record, Extent block, long from, BatchFactory<B> factory) {
+        return batchesIn(record, from, factory, end -> end == block.end());
+    }
+
+    /** For a block that no extent leads to. */
+    public <B> List<B> batchesIn(byte[] record, BatchFactory<B> factory) {
+        return batchesIn(record, 0, factory, end -> end > 0);
+    }
+
+    private <B> List<B> batchesIn(byte[] record, long from, BatchFactory<B> factory, LongPredicate isItsEnd) {
         List<B> batches = new ArrayList<>();
         long end = 0;
         for (ByteReader in = open(record, RecordKind.BLOCK); in.remaining() > 0; ) {
@@ -55,20 +65,28 @@ public record ArchiveRecords(long hash, long life) {
                 batches.add(factory.make(offset, offsets, batch.raw(batch.remaining())));
             }
         }
-        expect(end == block.end());
+        expect(isItsEnd.test(end));
         return batches;
     }
 
     List<Extent> partsIn(byte[] record, Extent list) {
+        List<Extent> parts = partsIn(record);
+        expect(parts.get(parts.size() - 1).end() == list.end()
+                && parts.stream().allMatch(part -> part.level() < list.level()));
+        return parts;
+    }
+
+    /** For a list that no extent leads to. */
+    public List<Extent> partsIn(byte[] record) {
         List<Extent> parts = new ArrayList<>();
         long end = 0;
         for (ByteReader in = open(record, RecordKind.EXTENTS); in.remaining() > 0; ) {
             Extent part = Extent.read(in);
-            expect(part.level() < list.level() && part.end() > end);
+            expect(part.end() > end);
             end = part.end();
             parts.add(part);
         }
-        expect(end == list.end());
+        expect(end > 0);
         return parts;
     }
 

@@ -51,7 +51,7 @@ public record Extent(int level, RecordPosition position, long firstEntry, long e
                 .varint(bytes);
     }
 
-    boolean isSegment() {
+    public boolean isSegment() {
         return level <= DIRECTORY;
     }
 

@@ -365,6 +365,7 @@ public final class Coordinator {
         List<String> waitingFor = new ArrayList<>(membership.waitingFor(index.table()));
         waitingFor.addAll(initialAssignment.waitingFor(index));
         waitingFor.addAll(failover.waitingFor(index));
+        waitingFor.addAll(adoptions.waitingFor());
         waitingFor.addAll(overfull.waitingFor());
         waitingFor.addAll(rebalancer.waitingFor(index));
         return new Overview(

@@ -236,6 +236,7 @@ final class ControlMapper {
                 .setCaughtUp(copyProgress.caughtUp())
                 .setFailedReads(copyProgress.failedReads())
                 .setLackingBytes(copyProgress.lackingBytes())
+                .setFailure(copyProgress.failure())
                 .build();
     }
 
@@ -246,7 +247,8 @@ final class ControlMapper {
                 proto.getSteps(),
                 proto.getCaughtUp(),
                 proto.getFailedReads(),
-                proto.getLackingBytes());
+                proto.getLackingBytes(),
+                proto.getFailure());
     }
 
     private static ControlProto.Leaving toProto(Control.Leaving leaving) {

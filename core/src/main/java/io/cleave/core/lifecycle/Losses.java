@@ -1,5 +1,6 @@
 package io.cleave.core.lifecycle;
 
+import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
 
@@ -19,5 +20,13 @@ public final class Losses {
     public static long firstSettingsVersion(Table table) {
         long disks = table.members().stream().mapToLong(Member::lossAcceptedAt).sum();
         return ((table.tableEpoch() << DISK_BITS) + Math.min(disks, Integer.MAX_VALUE)) << EDIT_BITS;
+    }
+
+    /** Changes whenever disks are given up that may have held a part of this incarnation's log. It is 0 until then. */
+    public static long acceptedDuring(Incarnation writer, Table table) {
+        return table.members().stream()
+                .mapToLong(Member::lossAcceptedAt)
+                .filter(version -> version > writer.joinedAt())
+                .sum();
     }
 }

@@ -37,4 +37,17 @@ public interface LogReader {
 
     /** The first entry that hasn't expired, as of a moment ago. Reading an earlier one fails with {@link Expired}. */
     CompletableFuture<Long> firstKept(long logId);
+
+    /**
+     * For a partition that has lost a part of its index or its archive. Asking begins a search, which reads whole logs. Until that
+     * has ended, this fails at once.
+     */
+    default CompletableFuture<Remains> remainsOf(long hash, long life) {
+        return CompletableFuture.completedFuture(Remains.NONE);
+    }
+
+    /** It fails while that can't be told yet. */
+    default CompletableFuture<SoundEntries> soundEntries(long logId) {
+        return CompletableFuture.completedFuture(SoundEntries.ALL);
+    }
 }

@@ -27,4 +27,9 @@ public final class LostEntryException extends RuntimeException {
                 || failure instanceof ReclaimedEntryException
                 || failure.getCause() instanceof ReclaimedEntryException;
     }
+
+    /** The same, or that the entry has expired. */
+    public static boolean isGoneForGood(Throwable failure) {
+        return costsRecords(failure) || Expired.caused(failure);
+    }
 }

@@ -58,6 +58,10 @@ public final class OwnLog {
 
     private long durableCutNanos;
     private long replayFrom;
+    /** Only so many entries count as durable for those who wait, until {@link #heldUntil} are. */
+    private long heldAt;
+
+    private long heldUntil;
     private long waitersAdded;
     private long lastCutNanos;
     private long lastDurableNanos;
@@ -145,10 +149,25 @@ public final class OwnLog {
         afterDurable(() -> writer.checkpointed(entry));
     }
 
+    /** Nobody hears that a further entry is durable, until {@link #answerAfterOpenEntry}. */
+    public void holdAnswers() {
+        heldAt = entriesAnswerable();
+        heldUntil = Long.MAX_VALUE;
+    }
+
+    public void answerAfterOpenEntry() {
+        heldUntil = entriesCut + 1;
+        wanted = true;
+    }
+
+    private long entriesAnswerable() {
+        return entriesDurable < heldUntil ? heldAt : entriesDurable;
+    }
+
     /** Runs one of the two, once everything added so far is durable or never will be known to be. */
     public void afterDurable(Runnable durable, Runnable lost) {
         long entries = wanted ? entriesCut + 1 : entriesCut;
-        if (entries <= entriesDurable && proofs.wanted() == proofs.done()) {
+        if (entries <= entriesAnswerable() && proofs.wanted() == proofs.done()) {
             durable.run();
         } else {
             waiters.add(new Waiter(waitersAdded++, entries, proofs.wanted(), durable, lost));
@@ -179,7 +198,7 @@ public final class OwnLog {
 
     /** Whether {@link #afterProof} may be used, because all that isn't durable yet is appends and changes to groups. */
     public boolean hasOnlyRoutinePending() {
-        return routineFrom <= entriesDurable && writer.canCheckOpen();
+        return routineFrom <= entriesDurable && heldUntil <= entriesDurable && writer.canCheckOpen();
     }
 
     public boolean isDurable(long changeStamp) {
@@ -319,7 +338,7 @@ public final class OwnLog {
 
     private boolean mayRelease(Queue<Waiter> queue) {
         return !queue.isEmpty()
-                && queue.peek().entries() <= entriesDurable
+                && queue.peek().entries() <= entriesAnswerable()
                 && queue.peek().proofs() <= proofs.done();
     }
 

@@ -1,6 +1,8 @@
 package io.cleave.core.log;
 
 import io.cleave.core.table.Incarnation;
+import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * A restored store lists an entry that no node has any more, because the history that was given up had reclaimed it. Copies
@@ -9,10 +11,15 @@ import io.cleave.core.table.Incarnation;
 public final class ReclaimedEntryException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    public ReclaimedEntryException(long logId, long entry) {
+    /** @param nodes those whose loss an operator must accept to go on without it */
+    public ReclaimedEntryException(long logId, long entry, List<Integer> nodes) {
         super(
-                "can't read entry %d of log %s: the restored store lists it, but no node has it any more"
-                        .formatted(entry, Incarnation.ofLog(logId)),
+                ("can't read entry %d of log %s: the restored store lists it, but no node has it any more. Restore a"
+                                + " newer backup, or go on without it with 'cleave node accept-loss %s'")
+                        .formatted(
+                                entry,
+                                Incarnation.ofLog(logId),
+                                nodes.stream().map(String::valueOf).collect(Collectors.joining(" "))),
                 null,
                 false,
                 false);

@@ -141,6 +141,7 @@ public final class Owner implements Logs.Listener {
             loads.reportAtOnce();
         }
         state.follow(table, environment.clock().nanos());
+        checkpointer.followLosses(table);
         latencies.tableChanged();
         paceCheckpoints();
         destination.tableChanged();

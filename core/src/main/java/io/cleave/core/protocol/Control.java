@@ -79,9 +79,21 @@ public sealed interface Control extends Message {
      * @param caughtUp whether so little is left that cutover may be committed
      * @param failedReads for an heir, how often it has failed to read the logs that it still needs
      * @param lackingBytes about what the partition takes, if its heir has found that it has no memory for it
+     * @param failure why an heir's last read of a log that it still needs has failed, or nothing
      */
     record CopyProgress(
-            long partition, long copied, long steps, boolean caughtUp, long failedReads, long lackingBytes) {
+            long partition,
+            long copied,
+            long steps,
+            boolean caughtUp,
+            long failedReads,
+            long lackingBytes,
+            String failure) {
+        public CopyProgress(
+                long partition, long copied, long steps, boolean caughtUp, long failedReads, long lackingBytes) {
+            this(partition, copied, steps, caughtUp, failedReads, lackingBytes, "");
+        }
+
         public CopyProgress(long partition, long copied, long steps, boolean caughtUp) {
             this(partition, copied, steps, caughtUp, 0, 0);
         }

@@ -11,6 +11,7 @@ import io.cleave.core.topic.StoredBatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -23,7 +24,7 @@ import java.util.stream.Stream;
 /**
  * Reads a partition's batches for a rewrite, a little at a time. A read that fails ends the rewrite, unless the records are
  * known to be lost: an operator has given up their disks, or they had expired before a restore brought their pointers back.
- * Even then a compacted topic doesn't go on without them, since a lost tombstone would bring its key back.
+ * Even then they are written off only if there are no {@link OtherCopies}.
  *
  * <p>It stops at the stable offset, and leaves out aborted batches and markers. So a rewrite sees only committed records.
  */
@@ -42,32 +43,49 @@ final class BatchSource {
     private final KeptView view;
     private final RewriteSite site;
     private final ArchiveReader<StoredBatch> archive;
-    private final boolean isRestored;
-    private final boolean isCompacted;
+    private final OtherCopies otherCopies;
+    private final boolean mayHaveOldPointers;
     private final Map<Long, Chunk> remembered = new HashMap<>();
-    private volatile boolean hasWrittenOff;
+    private long firstLost = Long.MAX_VALUE;
+    private long lostTo;
 
     BatchSource(RewritePlan plan, RewriteSite site) {
         this.site = site;
         view = plan.view();
-        isCompacted = plan.isCompacted();
+        otherCopies = new OtherCopies(view, site);
         archive = view.archiveIn(site.logs());
-        isRestored = plan.standing() != RewritePlan.Standing.SECURED && plan.tableEpoch() > 0;
+        mayHaveOldPointers =
+                plan.followsLoss() || (plan.standing() != RewritePlan.Standing.SECURED && plan.tableEpoch() > 0);
     }
 
-    boolean hasWrittenOff() {
-        return hasWrittenOff;
+    synchronized boolean hasWrittenOff() {
+        return lostTo > 0;
     }
 
-    /** Without those that lie wholly before the start. */
+    /** For a topic that can't go on without what has been written off. */
+    synchronized String describeLoss() {
+        return "it has lost records at the offsets %d to %d. Delete its records before %d with kafka-delete-records.sh or any admin client, or set cleanup.policy=delete and retention.ms=-1 to keep what is left"
+                .formatted(firstLost, lostTo - 1, lostTo);
+    }
+
+    /** Without those that lie wholly before the start. A part of the catalogue that is lost stands for its segments. */
     CompletableFuture<List<Extent>> segments() {
         Extent root = view.archive().root();
         return root == null || root.end() <= view.deletedBefore()
                 ? CompletableFuture.completedFuture(List.of())
-                : unlessLost(archive.segmentsOf(root), view.deletedBefore(), root.end())
+                : segmentsOf(root)
                         .thenApply(all -> all.stream()
                                 .filter(segment -> segment.end() > view.deletedBefore())
                                 .toList());
+    }
+
+    private CompletableFuture<List<Extent>> segmentsOf(Extent extent) {
+        CompletableFuture<List<Extent>> itself = CompletableFuture.completedFuture(List.of(extent));
+        return extent.isSegment()
+                ? itself
+                : ifLost(
+                        archive.partsOf(extent).thenCompose(parts -> Futures.allJoined(parts, this::segmentsOf)),
+                        () -> itself);
     }
 
     /** Goes through the segments and then the tail, for as long as the offset that comes next is wanted. */
@@ -86,7 +104,9 @@ final class BatchSource {
     }
 
     CompletableFuture<Void> readSegment(Extent segment, long from, LongPredicate isWanted, Sink sink) {
-        return unlessLost(archive.blocksFrom(List.of(segment), from, Long.MAX_VALUE), from, segment.end())
+        return ifLost(
+                        archive.blocksFrom(List.of(segment), from, Long.MAX_VALUE),
+                        () -> CompletableFuture.completedFuture(List.of(segment)))
                 .thenComposeAsync(
                         blocks -> {
                             Queue<Extent> left = new ArrayDeque<>(blocks);
@@ -119,13 +139,30 @@ final class BatchSource {
                 site.worker());
     }
 
+    /** @param blocks may instead be one list of blocks that is lost */
     private CompletableFuture<Chunk> nextOf(Queue<Extent> blocks, long from) {
+        Extent first = blocks.element();
+        CompletableFuture<Chunk> read = first.level() != Extent.BLOCK
+                ? rescue(from, first.end())
+                : ifLost(
+                        readBlocks(blocks, from, site.limits().readBytes()),
+                        () -> ifLost(readBlocks(blocks, from, 1), () -> rescue(from, first.end())));
+        return read.thenApply(chunk -> {
+            while (!blocks.isEmpty() && blocks.element().end() <= chunk.end()) {
+                blocks.remove();
+            }
+            return chunk;
+        });
+    }
+
+    private CompletableFuture<Chunk> readBlocks(Queue<Extent> blocks, long from, int maxBytes) {
+        Iterator<Extent> left = blocks.iterator();
         List<CompletableFuture<List<StoredBatch>>> reads = new ArrayList<>();
         long next = from;
-        for (long bytes = 0; bytes < site.limits().readBytes() && !blocks.isEmpty(); ) {
-            Extent block = blocks.remove();
-            reads.add(unlessLost(archive.batchesOf(block, next), next, block.end()));
-            bytes += block.bytes();
+        for (long bytes = 0; bytes < maxBytes && left.hasNext(); ) {
+            Extent block = left.next();
+            reads.add(archive.batchesOf(block, next));
+            bytes += Math.max(1, block.bytes());
             next = block.end();
         }
         long end = next;
@@ -194,12 +231,28 @@ final class BatchSource {
     }
 
     private CompletableFuture<Chunk> skipLossAt(long offset) {
-        return view.endOfLoss(site.logs(), offset, this::isLoss)
-                .thenApply(end -> new Chunk(writeOff(offset, end), end));
+        return view.endOfLoss(site.logs(), offset, this::isLoss).thenCompose(end -> rescue(offset, end));
     }
 
-    private <T> CompletableFuture<List<T>> unlessLost(CompletableFuture<List<T>> read, long from, long to) {
-        return ifLost(read, () -> CompletableFuture.completedFuture(writeOff(from, to)));
+    /** For offsets whose records aren't where they should be. It may cover only the first of them. */
+    private CompletableFuture<Chunk> rescue(long from, long to) {
+        return otherCopies.between(from, to, this::asAppended).thenApply(chunk -> {
+            long lostUntil = chunk.batches().isEmpty()
+                    ? chunk.end()
+                    : chunk.batches().get(0).offset();
+            if (lostUntil > from) {
+                writeOff(from, lostUntil);
+            }
+            return chunk;
+        });
+    }
+
+    private CompletableFuture<Chunk> asAppended(long offset) {
+        return tailFrom(offset, 1)
+                .exceptionallyCompose(failure -> LostEntryException.isGoneForGood(failure)
+                        ? view.endOfLoss(site.logs(), offset, LostEntryException::isGoneForGood)
+                                .thenApply(end -> new Chunk(List.of(), end))
+                        : CompletableFuture.failedFuture(failure));
     }
 
     private <T> CompletableFuture<T> ifLost(CompletableFuture<T> read, Supplier<CompletableFuture<T>> instead) {
@@ -208,15 +261,12 @@ final class BatchSource {
     }
 
     private boolean isLoss(Throwable failure) {
-        return LostEntryException.costsRecords(failure) || (isRestored && Expired.caused(failure));
+        return LostEntryException.costsRecords(failure) || (mayHaveOldPointers && Expired.caused(failure));
     }
 
-    private <T> List<T> writeOff(long from, long to) {
-        if (isCompacted) {
-            throw new IllegalStateException("it has lost its records at the offsets %d to %d".formatted(from, to - 1));
-        }
-        hasWrittenOff = true;
+    private synchronized void writeOff(long from, long to) {
+        firstLost = Math.min(firstLost, from);
+        lostTo = Math.max(lostTo, to);
         site.writtenOff(from, to);
-        return List.of();
     }
 }

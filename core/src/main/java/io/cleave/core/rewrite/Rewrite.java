@@ -69,7 +69,9 @@ public final class Rewrite {
                 .thenComposeAsync(found -> compaction == null ? DONE : compaction.survey(List.copyOf(ahead)), worker)
                 .thenCompose(surveyed -> Futures.repeatWhile(() -> !ahead.isEmpty(), this::takeSegment, worker))
                 .thenCompose(taken -> source.readTail(tailStart(), this::wantsTailAt, this::takeFromTail))
-                .thenCompose(taken -> standInForLostEnd())
+                .thenCompose(taken -> awaitsOperator()
+                        ? CompletableFuture.failedFuture(new IllegalStateException(source.describeLoss()))
+                        : standInForLostEnd())
                 .thenCompose(whole -> publish(true));
     }
 
@@ -126,7 +128,8 @@ public final class Rewrite {
 
     private boolean isToBeCopied(Extent segment) {
         boolean hasCopiedNeighbour = writer.wantsMore() || (ahead.isEmpty() && tailMovesTo > tailStart());
-        return segment.reachesBelow(logId -> Objects.requireNonNull(cuts.get(logId)))
+        return !segment.isSegment()
+                || segment.reachesBelow(logId -> Objects.requireNonNull(cuts.get(logId)))
                 || (compaction != null && writer.end() < compaction.end())
                 || (hasCopiedNeighbour && segment.bytes() < site.limits().smallSegmentBytes());
     }
@@ -151,6 +154,10 @@ public final class Rewrite {
     }
 
     private CompletableFuture<Void> copy(BatchSource.Chunk chunk) {
+        if (awaitsOperator()) {
+            // It only reads on, so that the operator is told of the last loss and not just the first.
+            return DONE;
+        }
         Compaction pass = compaction;
         return writer.add(
                 pass == null
@@ -158,6 +165,11 @@ public final class Rewrite {
                         : chunk.batches().stream()
                                 .flatMap(batch -> pass.filter(batch).stream())
                                 .toList());
+    }
+
+    /** A compacted topic doesn't go on without lost records, since a lost tombstone would bring its key back. */
+    private boolean awaitsOperator() {
+        return plan.isCompacted() && source.hasWrittenOff();
     }
 
     /** Readers would otherwise wait for ever for a last record that has been written off. */

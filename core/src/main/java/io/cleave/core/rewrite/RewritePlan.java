@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cut by log id, the first entry that stays. Whatever lies before it is moved
  * @param pass null unless the records are to be compacted
+ * @param followsLoss whether it is to move only what a restore or an accepted loss may have touched, in place of the cut
  */
 public record RewritePlan(
         KeptView view,
@@ -18,7 +19,8 @@ public record RewritePlan(
         long tableEpoch,
         LongUnaryOperator cut,
         boolean isCompacted,
-        @Nullable Pass pass) {
+        @Nullable Pass pass,
+        boolean followsLoss) {
     /** What a read of one batch holds while it is under way. This also bounds how many reads there are. */
     private static final int HEAP_BYTES_PER_READ = 32 << 10;
 
@@ -53,6 +55,20 @@ public record RewritePlan(
      * @param maxBytes the topic's {@code retention.bytes}
      */
     public record Pass(long to, long tombstonesGoBefore, long maxBytes, long salt) {}
+
+    public RewritePlan(
+            KeptView view,
+            Standing standing,
+            long tableEpoch,
+            LongUnaryOperator cut,
+            boolean isCompacted,
+            @Nullable Pass pass) {
+        this(view, standing, tableEpoch, cut, isCompacted, pass, false);
+    }
+
+    public RewritePlan afterLoss(LongUnaryOperator lossCut) {
+        return new RewritePlan(view, standing, tableEpoch, lossCut, isCompacted, null, true);
+    }
 
     /** About the most that it will hold. Two of the largest fit into the node's memory for rewrites. */
     public long heapBytes(RewriteLimits limits) {

@@ -8,8 +8,9 @@ import java.util.OptionalLong;
  * How far a writer knows its log to have been durable. No tolerated fault ends a log before that.
  *
  * @param atMs when the last of those entries was, by the writer's clock
+ * @param tableVersion the writer's at that time, or 0 if an earlier build made the note
  */
-public record Acknowledged(long logId, long entries, long tableEpoch, long atMs) {
+public record Acknowledged(long logId, long entries, long tableEpoch, long atMs, long tableVersion) {
     public enum Verdict {
         KEPT,
         /** Entries are gone, and an operator has said to go on without such entries. */
@@ -31,8 +32,9 @@ public record Acknowledged(long logId, long entries, long tableEpoch, long atMs)
         if (tableEpoch < table.tableEpoch()) {
             return atMs > epochWentOnAtMs.orElse(Long.MAX_VALUE) ? Verdict.LOST : Verdict.GIVEN_UP;
         }
-        long began = Incarnation.ofLog(logId).joinedAt();
-        return table.members().stream().anyMatch(member -> member.lossAcceptedAt() > began)
+        // Disks that had been replaced by then can't have held the last entries.
+        long writtenAt = Math.max(tableVersion, Incarnation.ofLog(logId).joinedAt());
+        return table.members().stream().anyMatch(member -> member.lossAcceptedAt() > writtenAt)
                 ? Verdict.GIVEN_UP
                 : Verdict.LOST;
     }

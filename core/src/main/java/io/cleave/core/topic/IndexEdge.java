@@ -4,6 +4,8 @@ import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.log.RecordPosition;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The right edge of a topic's index, an append-only tree whose full nodes live in logs. It works like a counter in base
@@ -77,7 +79,20 @@ final class IndexEdge {
         unfolded = carries ? FANOUT : 0;
     }
 
-    private static Pointer parentOfRest(PointerCursor children, RecordPosition node) {
+    /** Puts the pointer in place of all that lead to its offset or later ones. */
+    void replaceFrom(Pointer node) {
+        List<Pointer> before = Pointer.readAll(new ByteReader(pointers.toBytes()));
+        pointers.truncate(0);
+        lastLog = 0;
+        Stream.concat(before.stream().filter(each -> each.offset() < node.offset()), Stream.of(node))
+                .forEachOrdered(each -> {
+                    each.writeTo(pointers, lastLog);
+                    lastLog = each.position().logId();
+                });
+        unfolded = 0;
+    }
+
+    static Pointer parentOfRest(PointerCursor children, RecordPosition node) {
         children.next();
         Pointer first = children.pointer();
         boolean mixed = false;

@@ -5,6 +5,7 @@ import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.LogReader;
+import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.log.RecordPosition;
 import java.nio.ByteBuffer;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 
 /** Finds a topic's batches by walking down from a copy of its index's right edge. */
 record IndexedView(
@@ -48,7 +50,7 @@ record IndexedView(
 
     /** Where it would start, at {@code from} or later, if each log began at the given entry. */
     CompletableFuture<Long> startUnder(LogReader logs, LongFunction<CompletableFuture<Long>> firstKept, long from) {
-        return new StartFinder(firstKept, from, pointer -> childrenOf(logs, pointer))
+        return new StartFinder(firstKept, from, (pointer, until) -> childrenOf(logs, pointer, until))
                 .find(Pointer.readAll(new ByteReader(edge)), end)
                 .thenApply(kept -> Math.max(kept, from));
     }
@@ -122,32 +124,63 @@ record IndexedView(
         }
         List<Pointer> needed = pointers.subList(from, to);
         long neededLimit = to < pointers.size() ? pointers.get(to).offset() : limit;
-        // Levels never rise from left to right.
-        if (needed.get(0).level() == 0) {
+        if (areAllBatches(needed)) {
             return CompletableFuture.completedFuture(placesOf(needed, neededLimit));
         }
-        return Futures.all(needed, pointer -> childrenOf(logs, pointer)).thenCompose(nodes -> {
-            List<Pointer> children = new ArrayList<>(IndexEdge.FANOUT * nodes.size());
-            nodes.forEach(children::addAll);
-            return descend(logs, children, neededLimit, sought);
-        });
+        return Futures.all(
+                        IntStream.range(0, needed.size()).boxed().toList(),
+                        i -> childrenOf(logs, needed.get(i), Pointer.endOf(needed, i, neededLimit)))
+                .thenCompose(nodes -> {
+                    List<Pointer> children = new ArrayList<>(IndexEdge.FANOUT * nodes.size());
+                    nodes.forEach(children::addAll);
+                    return descend(logs, children, neededLimit, sought);
+                });
+    }
+
+    private static boolean areAllBatches(List<Pointer> pointers) {
+        for (Pointer pointer : pointers) {
+            if (pointer.level() > 0) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private List<BatchPlace> placesOf(List<Pointer> batches, long limit) {
         List<BatchPlace> places = new ArrayList<>(batches.size());
         for (int i = 0; i < batches.size(); i++) {
             Pointer batch = batches.get(i);
-            long next = i + 1 < batches.size() ? batches.get(i + 1).offset() : limit;
+            long next = Pointer.endOf(batches, i, limit);
             places.add(new BatchPlace(hash, batch.offset(), next - batch.offset(), batch.position()));
         }
         return places;
     }
 
-    CompletableFuture<List<Pointer>> childrenOf(LogReader logs, Pointer pointer) {
+    /** @param until where the offsets end that the pointer leads to */
+    CompletableFuture<List<Pointer>> childrenOf(LogReader logs, Pointer pointer, long until) {
         if (pointer.level() == 0) {
             return CompletableFuture.completedFuture(List.of(pointer));
         }
-        return logs.readIndexNode(pointer.position()).thenApply(bytes -> {
+        return readNode(logs, pointer)
+                .exceptionallyCompose(failure -> LostEntryException.costsRecords(failure)
+                        ? logs.remainsOf(hash, life)
+                                .thenApply(remains -> LostNode.childrenOf(pointer, until, remains))
+                                .thenCompose(left -> left.isEmpty()
+                                        ? CompletableFuture.failedFuture(failure)
+                                        : CompletableFuture.completedFuture(left))
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<List<Pointer>> readNode(LogReader logs, Pointer pointer) {
+        RecordPosition position = pointer.position();
+        if (pointer.level() == Pointer.LOST_LEVEL) {
+            return logs.firstKept(position.logId())
+                    .thenCompose(first -> CompletableFuture.failedFuture(
+                            position.entry() < first
+                                    ? new Expired(position.logId(), position.entry())
+                                    : new LostEntryException(position.logId(), position.entry())));
+        }
+        return logs.readIndexNode(position).thenApply(bytes -> {
             ByteReader in = new ByteReader(bytes);
             expect(RecordKind.read(in) == RecordKind.INDEX && in.int64() == hash);
             List<Pointer> children = Pointer.readAll(in);

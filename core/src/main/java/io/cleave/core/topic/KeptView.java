@@ -162,7 +162,7 @@ public final class KeptView implements TopicView {
         }
         return last.level() == 0
                 ? CompletableFuture.completedFuture(end)
-                : tail.childrenOf(logs, last)
+                : tail.childrenOf(logs, last, end)
                         .thenCompose(children -> endOfLoss(logs, children, end, offset, isLoss))
                         .exceptionallyCompose(failure -> isLoss.test(failure)
                                 ? CompletableFuture.completedFuture(end)

@@ -13,6 +13,9 @@ import java.util.List;
  * @param mixed whether anything below it is in another log, and so expires at another time
  */
 record Pointer(long offset, int level, boolean mixed, RecordPosition position) {
+    /** Of a node that stands for all of a topic's earlier index, and can't be read. No real one is so high, so it is never folded. */
+    static final int LOST_LEVEL = 15;
+
     /** Names the log only where it differs from the previous pointer's, which is once a hand-over. */
     void writeTo(ByteWriter out, long previousLog) {
         boolean newLog = position.logId() != previousLog;
@@ -29,5 +32,10 @@ record Pointer(long offset, int level, boolean mixed, RecordPosition position) {
             pointers.add(cursor.pointer());
         }
         return pointers;
+    }
+
+    /** Where the offsets end that one of the pointers leads to, if those of the last end at {@code limit}. */
+    static long endOf(List<Pointer> pointers, int place, long limit) {
+        return place + 1 < pointers.size() ? pointers.get(place + 1).offset() : limit;
     }
 }

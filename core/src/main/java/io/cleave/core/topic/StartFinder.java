@@ -4,7 +4,7 @@ import io.cleave.core.log.Expired;
 import io.cleave.core.log.RecordPosition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.LongFunction;
 
 /**
@@ -19,7 +19,7 @@ final class StartFinder {
 
     private final LongFunction<CompletableFuture<Long>> firstKeptOf;
     private final long from;
-    private final Function<Pointer, CompletableFuture<List<Pointer>>> childrenOf;
+    private final BiFunction<Pointer, Long, CompletableFuture<List<Pointer>>> childrenOf;
 
     /**
      * @param firstKeptOf by log id
@@ -28,7 +28,7 @@ final class StartFinder {
     StartFinder(
             LongFunction<CompletableFuture<Long>> firstKeptOf,
             long from,
-            Function<Pointer, CompletableFuture<List<Pointer>>> childrenOf) {
+            BiFunction<Pointer, Long, CompletableFuture<List<Pointer>>> childrenOf) {
         this.firstKeptOf = firstKeptOf;
         this.from = from;
         this.childrenOf = childrenOf;
@@ -57,7 +57,7 @@ final class StartFinder {
             return NONE_EXPIRED;
         }
         return childrenOf
-                .apply(pointer)
+                .apply(pointer, end)
                 .thenCompose(children -> find(children, end))
                 .exceptionallyCompose(failure -> Expired.caused(failure)
                         ? CompletableFuture.completedFuture(end)

@@ -1,5 +1,6 @@
 package io.cleave.core.rewrite;
 
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -63,6 +64,7 @@ class LostRecordsTest {
     @Test
     void aLostBlockCostsOnlyItsOwnRecords() {
         lone.rewrite(0, null);
+expireWhatWasAppended();
         lone.unreadable.put(RECORDS + 1L, new LostEntryException(LoneTopic.LOG, RECORDS + 1));
 
         lone.rewrite(0, null);
@@ -74,7 +76,8 @@ class LostRecordsTest {
     @Test
     void whatWasReclaimedAfterABackupIsWrittenOffThoughTheTopicHasBeenSecuredAgain() {
         lone.rewrite(0, null);
-        lone.unreadable.put(RECORDS + 1L, new ReclaimedEntryException(LoneTopic.LOG, RECORDS + 1));
+expireWhatWasAppended();
+        lone.unreadable.put(RECORDS + 1L, new ReclaimedEntryException(LoneTopic.LOG, RECORDS + 1, List.of(1)));
 
         lone.rewrite(0, null);
 
@@ -83,7 +86,7 @@ class LostRecordsTest {
 
     @Test
     void aLostIndexNodeThatTheCutGoesThroughCostsOnlyItsOwnRecords() {
-        lone.unreadable.put(31L, new ReclaimedEntryException(LoneTopic.LOG, 31));
+        lone.unreadable.put(31L, new ReclaimedEntryException(LoneTopic.LOG, 31, List.of(1)));
 
         lone.rewrite(AFTER_A_RESTORE, null, 20);
 
@@ -105,4 +108,50 @@ class LostRecordsTest {
         assertThat(LoneTopic.read(lone.topic.view(), lone))
                 .isEqualTo(IntStream.range(21, RECORDS).boxed().toList());
     }
+
+@Test
+void aLostBlockCostsNothingWhileItsBatchesAreStillWhereTheyWereAppended() {
+  lone.rewrite(0, null);
+  lose(RECORDS + 1);
+
+  lone.rewrite(0, null);
+
+  assertThat(lone.writtenOff).isEmpty();
+  assertThat(LoneTopic.read(lone.topic.view(), lone)).hasSize(RECORDS);
+}
+
+@Test
+void aSearchFindsTheBlocksOfLostDirectoriesAndOfALostCatalogue() {
+  lone.rewrite(0, null);
+  expireWhatWasAppended();
+  lose(RECORDS + 1);
+  lose(RECORDS + 2);
+  lose(lone.entries.size() - 1);
+  lone.search();
+
+  lone.rewrite(0, null);
+
+  assertThat(lone.writtenOff).containsExactly(2L, 3L);
+  assertThat(LoneTopic.read(lone.topic.view(), lone)).hasSize(RECORDS - 2);
+}
+
+@Test
+void aSearchTakesNoBatchThatMayBeOfAnEarlierLife() {
+  lose(31);
+  lone.search();
+
+  assertThat(lone.remainsOf(lone.topic.hash(), 77).join().indexed()).isEmpty();
+}
+
+@Test
+void aCompactedTopicsOperatorIsToldOfItsLastLoss() {
+  lone.topic.configure(new TopicSettings(1, Map.of(TopicSetting.CLEANUP_POLICY, 1L)));
+  List.of(4, 5, 35).forEach(this::lose);
+
+  assertThatThrownBy(() -> lone.rewrite(0, null)).hasMessageContainingAll("offsets 4 to 35", "before 36");
+}
+
+private void lose(long entry) { lone.unreadable.put(entry, new LostEntryException(LoneTopic.LOG, entry)); }
+
+private void expireWhatWasAppended() { LongStream.range(0, RECORDS).forEach(entry -> lone.unreadable.put(entry, new Expired(LoneTopic.LOG, entry))); }
 }

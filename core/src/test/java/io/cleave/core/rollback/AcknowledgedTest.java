@@ -16,7 +16,7 @@ class AcknowledgedTest {
     private static final Table TABLE = Tables.withNodes(Tables.SEEDED, 3);
     private static final long AT_MS = 5_000;
     private static final Acknowledged TEN =
-            new Acknowledged(member(TABLE, 0).incarnation().logId(), 10, 0, AT_MS);
+            new Acknowledged(member(TABLE, 0).incarnation().logId(), 10, 0, AT_MS, 0);
 
     @Test
     void aLogMayEndAfterWhatWasAcknowledgedButNotBefore() {
@@ -39,10 +39,24 @@ class AcknowledgedTest {
         Table replaced = Tables.withNodes(TABLE, 3);
         Table accepted =
                 Tables.after(replaced, new Change.PutMember(member(replaced, 1).withLossAccepted()));
-        Acknowledged since = new Acknowledged(member(replaced, 0).incarnation().logId(), 10, 0, AT_MS);
+        Acknowledged since = new Acknowledged(member(replaced, 0).incarnation().logId(), 10, 0, AT_MS, 0);
 
         assertThat(TEN.against(9, accepted, OptionalLong.empty())).isEqualTo(GIVEN_UP);
         assertThat(since.against(9, accepted, OptionalLong.empty())).isEqualTo(LOST);
+    }
+
+    @Test
+    void anAcceptanceExcusesNothingThatARunningWriterAcknowledgesAfterIt() {
+        Table replaced = Tables.withNodes(TABLE, 3);
+        Table accepted =
+                Tables.after(replaced, new Change.PutMember(member(replaced, 1).withLossAccepted()));
+
+        assertThat(new Acknowledged(TEN.logId(), 10, 0, AT_MS, TABLE.version())
+                        .against(9, accepted, OptionalLong.empty()))
+                .isEqualTo(GIVEN_UP);
+        assertThat(new Acknowledged(TEN.logId(), 20, 0, AT_MS, accepted.version())
+                        .against(19, accepted, OptionalLong.empty()))
+                .isEqualTo(LOST);
     }
 
     private static Member member(Table table, int node) {

@@ -36,6 +36,7 @@ final class FakeExpiry {
     private ExpiryWish wish = ExpiryWish.NONE;
     private int releases;
     private boolean isUneven;
+private boolean isPaused;
     private final Map<Long, Long> lags = new HashMap<>();
 
     FakeExpiry(World world, LongUnaryOperator durable, LongUnaryOperator replayFrom) {
@@ -71,7 +72,9 @@ final class FakeExpiry {
         isUneven = true;
     }
 
-    void spare(long logId) {
+    void setPaused(boolean paused) { isPaused = paused; }
+
+void spare(long logId) {
         lags.put(logId, Long.MAX_VALUE / 2);
     }
 
@@ -135,7 +138,7 @@ final class FakeExpiry {
 
     /** Each log has a keeper of its own, which may be slow. */
     private void dropBelow(long logId, long entry) {
-        if (entry > firstKept(logId) && world.chance(0.5)) {
+        if (!isPaused && entry > firstKept(logId) && world.chance(0.5)) {
             world.trace(() -> "log " + Incarnation.ofLog(logId) + " drops the entries below " + entry);
             starts.computeIfAbsent(logId, id -> new TreeMap<>()).put(world.now(), entry);
         }

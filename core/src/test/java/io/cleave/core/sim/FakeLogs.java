@@ -1,5 +1,8 @@
 package io.cleave.core.sim;
 
+import io.cleave.core.node.recovery.RemainsSearch;
+import io.cleave.core.log.SoundEntries;
+import io.cleave.core.log.Remains;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.log.EntryHeader;
 import io.cleave.core.log.Expired;
@@ -52,6 +55,8 @@ final class FakeLogs implements LogLayer {
 
     final FakeExpiry expiry;
 
+final FakeLosses losses = new FakeLosses();
+
     /** The share of reads of records that take longer than a few short rounds of expiry. */
     double stalledReads;
 
@@ -91,7 +96,13 @@ final class FakeLogs implements LogLayer {
         return lengths;
     }
 
-    /** An older store lacks the ledgers that began since, so each log may end anywhere from its earlier length on. */
+    Map<Long, Long> durableEnds() {
+  Map<Long, Long> ends = new TreeMap<>();
+  logs.forEach((logId, log) -> ends.put(logId, (long) log.durable));
+  return ends;
+}
+
+/** An older store lacks the ledgers that began since, so each log may end anywhere from its earlier length on. */
     void loseLedgersSince(Map<Long, Integer> lengths) {
         new TreeMap<>(logs).forEach((logId, log) -> {
             int earlier = lengths.getOrDefault(logId, 0);
@@ -139,6 +150,8 @@ final class FakeLogs implements LogLayer {
         // By log: the earliest start that any length told to this life, before the close, could have led it to.
         Map<Long, Long> earlyStarts = new HashMap<>();
         return new Logs() {
+private final RemainsSearch search = new RemainsSearch(this, () -> remotely(host, life, FakeLogs.this::durableEnds), host::table, life);
+
             @Override
             public Writer open(long logId, Listener listener) {
                 Log log = log(logId);
@@ -188,7 +201,19 @@ final class FakeLogs implements LogLayer {
                 return remotely(host, life, () -> expiry.firstKept(logId));
             }
 
-            @Override
+            private CompletableFuture<byte[]> unlessGone(long logId, long entry, byte[] bytes) {
+  return unlessExpired(logId, entry, bytes).thenCompose(kept -> losses.unlessLost(logId, entry, kept, host.table()));
+}
+
+@Override
+public CompletableFuture<Remains> remainsOf(long hash, long topicsLife) { return search.remainsOf(hash, topicsLife); }
+
+@Override
+public CompletableFuture<SoundEntries> soundEntries(long logId) {
+  return remotely(host, life, () -> new SoundEntries(Math.max(expiry.firstKept(logId), losses.endIn(logId)), Long.MAX_VALUE));
+}
+
+@Override
             public ExpiryWish expiryWish() {
                 return expiry.wish();
             }
@@ -197,6 +222,10 @@ final class FakeLogs implements LogLayer {
             public CompletableFuture<byte[]> readEntry(long logId, long entry) {
                 byte[] bytes = durableEntry(logId, entry);
                 log(logId).entriesRead++;
+if (!losses.isEmpty()) {
+ // Heirs and searches then read whatever is left.
+ return remotely(host, life, () -> unlessGone(logId, entry, bytes.clone())).thenCompose(read -> read);
+}
                 if (entry < log(logId).replayFrom && leadsUpToALostTransfer(logId, entry)) {
                     return remotely(host, life, bytes::clone);
                 }
@@ -221,9 +250,9 @@ final class FakeLogs implements LogLayer {
                 if (world.chance(stalledReads)) {
                     CompletableFuture<Boolean> stall = new CompletableFuture<>();
                     world.after(8 * World.SECOND, () -> life.execute(() -> stall.complete(true)));
-                    return stall.thenCompose(over -> unlessExpired(logId, entry, record));
+                    return stall.thenCompose(over -> unlessGone(logId, entry, record));
                 }
-                return remotely(host, life, () -> unlessExpired(logId, entry, record))
+                return remotely(host, life, () -> unlessGone(logId, entry, record))
                         .thenCompose(read -> read);
             }
         };
@@ -331,7 +360,7 @@ final class FakeLogs implements LogLayer {
         return false;
     }
 
-    private long replayFromAt(long logId, long entry) {
+    long replayFromAt(long logId, long entry) {
         return EntryHeader.read(new ByteReader(durableEntry(logId, entry))).replayFrom();
     }
 

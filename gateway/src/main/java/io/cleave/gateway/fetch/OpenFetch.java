@@ -152,7 +152,7 @@ final class OpenFetch {
             cursor.isServed = true;
             cursor.servedAtNanos = startedAtNanos;
             others.remove(cursor);
-            report(cursor, result, subscription);
+            report(cursor, FetchMessages.bearableFor(request, result), subscription);
         }
         for (ReaderCursor cursor : others) {
             if (isConfirmed(cursor)) {

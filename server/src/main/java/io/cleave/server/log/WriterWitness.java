@@ -109,7 +109,10 @@ public final class WriterWitness implements AutoCloseable {
         }
         entriesByLog.forEach((logId, entries) -> {
             if (entries > lastSeen.getOrDefault(logId, 0L)) {
-                unsettled.put(logId, new Acknowledged(logId, entries, table.tableEpoch(), System.currentTimeMillis()));
+                unsettled.put(
+                        logId,
+                        new Acknowledged(
+                                logId, entries, table.tableEpoch(), System.currentTimeMillis(), table.version()));
             }
         });
         lastSeen = entriesByLog;

@@ -14,7 +14,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /**
- * A node's note of what it has acknowledged: one line with a checksum, the cluster's id, and four numbers for each log.
+ * A node's note of what it has acknowledged: one line with a checksum, the cluster's id, and five numbers for each log.
+ * Earlier builds write and read only the first four.
  * It is written in place and never synced, so that it costs the disk's own syncs nothing. An older note is still true, and
  * a damaged one counts as missing.
  */
@@ -39,13 +40,19 @@ public final class AcknowledgedFile {
                 .skip(1)
                 .map(log ->
                         Splitter.on(',').splitToStream(log).map(Long::valueOf).toList())
-                .map(numbers -> new Acknowledged(numbers.get(0), numbers.get(1), numbers.get(2), numbers.get(3)))
+                .map(numbers -> new Acknowledged(
+                        numbers.get(0),
+                        numbers.get(1),
+                        numbers.get(2),
+                        numbers.get(3),
+                        numbers.size() > 4 ? numbers.get(4) : 0))
                 .toList();
     }
 
     public void write(String clusterId, Collection<Acknowledged> logs) throws IOException {
         String body = logs.stream()
-                .map(log -> " " + log.logId() + "," + log.entries() + "," + log.tableEpoch() + "," + log.atMs())
+                .map(log -> " " + log.logId() + "," + log.entries() + "," + log.tableEpoch() + "," + log.atMs() + ","
+                        + log.tableVersion())
                 .collect(Collectors.joining("", clusterId, ""));
         Files.writeString(file, checked(body) + "\n", ISO_8859_1, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     }

@@ -11,8 +11,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LossFilesTest {
-    private static final Acknowledged FIRST = new Acknowledged(7, 1000, 0, 123);
-    private static final Acknowledged SECOND = new Acknowledged(8, 5, 1, 456);
+    private static final Acknowledged FIRST = new Acknowledged(7, 1000, 0, 123, 4);
+    private static final Acknowledged SECOND = new Acknowledged(8, 5, 1, 456, 9);
 
     @TempDir
     Path folder;

@@ -1,12 +1,14 @@
 package io.cleave.core.coordinator.expiry;
 
 import io.cleave.core.coordinator.membership.FailureDetector;
+import io.cleave.core.coordinator.state.Overview;
 import io.cleave.core.log.DiskUsage;
 import io.cleave.core.log.ExpiryWish;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.table.LogCut;
 import io.cleave.core.table.Table;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,7 +19,11 @@ final class OwnerReports {
     /** Each byte of a log is on this many disks. */
     static final int COPIES = 3;
 
+    /** A rewrite may fail by chance, as in a failover, and that is no news. */
+    private static final long WORRYING_FAILURE_MS = 10_000;
+
     private final FailureDetector nodes;
+    private final Map<Integer, Long> failingSince = new HashMap<>();
     private final Map<Integer, Control.Swept> byNode = new TreeMap<>();
     private long fleetingBytes;
 
@@ -32,6 +38,25 @@ final class OwnerReports {
                 fleetingBytes += report.sweep().fleetingBytes() - before.sweep().fleetingBytes();
             }
         }
+    }
+
+    void noteFailure(Control.Swept report, long nowMs) {
+        if (report.sweep().heldBy().isEmpty()) {
+            failingSince.remove(report.from().node());
+        } else {
+            failingSince.putIfAbsent(report.from().node(), nowMs);
+        }
+    }
+
+    /** In words for an operator. After a loss, a topic may be stuck although no round waits for it. */
+    List<String> lastingFailures(long nowMs) {
+        return all().stream()
+                .filter(report -> !report.sweep().heldBy().isEmpty()
+                        && nowMs - failingSince.getOrDefault(report.from().node(), nowMs) >= WORRYING_FAILURE_MS)
+                .limit(Overview.WAITS_NAMED)
+                .map(report -> "on node " + report.from().node() + ", "
+                        + report.sweep().heldBy())
+                .toList();
     }
 
     void forgetTheEvicted(Table table) {

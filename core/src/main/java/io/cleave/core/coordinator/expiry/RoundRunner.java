@@ -60,6 +60,7 @@ public final class RoundRunner {
             gateWanted |= report.sweep().wantsGate();
             swept.heard(report, table);
             reports.heard(report, table);
+            reports.noteFailure(report, time.now());
         }
     }
 
@@ -86,6 +87,9 @@ public final class RoundRunner {
                     .limit(Overview.WAITS_NAMED)
                     .forEach(cause -> holdUps.add("nothing has expired for %s, so disks may fill: %s"
                             .formatted(Units.duration(Duration.ofMillis(waitedMs)), cause)));
+        }
+        if (holdUps.isEmpty()) {
+            holdUps.addAll(reports.lastingFailures(time.now()));
         }
         if (planner.keptRecordsCrowdTheLimit(table.retention()) && planner.waitsForSize(table)) {
             holdUps.add(

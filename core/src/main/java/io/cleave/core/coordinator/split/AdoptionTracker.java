@@ -49,6 +49,8 @@ public final class AdoptionTracker {
     /** If this many heirs can't read a log, the log is at fault, and evicting more of them quickly would only do harm. */
     private static final int HEIRS_TRIED_QUICKLY = 2;
 
+    private static final int FAILURES_NAMED = 3;
+
     /** One tenure of an unsettled partition. */
     private static final class Wait {
         final Partition partition;
@@ -59,6 +61,7 @@ public final class AdoptionTracker {
         long withoutStoreMs;
         long failedReads;
         boolean lacksMemory;
+        String failure = "";
         long firstFailedAtMs;
         long lastFailedAtMs;
 
@@ -131,6 +134,7 @@ public final class AdoptionTracker {
             Wait wait = waits.get(copy.partition());
             if (wait != null && wait.partition.owner().equals(heartbeat.from())) {
                 wait.lacksMemory = copy.lackingBytes() > 0;
+                wait.failure = copy.failure();
             }
             if (wait != null && wait.partition.owner().equals(heartbeat.from()) && isMoving(wait, copy)) {
                 // An heir that gets on has found the log, and needs no store to read it.
@@ -159,6 +163,16 @@ public final class AdoptionTracker {
                 movingIn(wait.partition, index).ifPresent(progress::advanced);
             }
         }
+    }
+
+    /** What heirs say keeps them from reading the logs that they need. */
+    public List<String> waitingFor() {
+        return waits.values().stream()
+                .filter(wait -> wait.adoption == null && !wait.failure.isEmpty())
+                .map(wait -> "node " + wait.partition.owner().node() + " can't take over yet: " + wait.failure)
+                .distinct()
+                .limit(FAILURES_NAMED)
+                .toList();
     }
 
     public void settle(CommitDraft draft, TableIndex index) {

@@ -153,12 +153,15 @@ final class Intake {
     Optional<Control.CopyProgress> progress() {
         long failedReads = 0;
         long steps = stepsWritten;
+        String failure = "";
         for (Tenure tenure : inherited ? List.<Tenure>of() : closedLineage) {
             failedReads += replayCache.failedReads(tenure.holder());
             steps += replayCache.bytesReplayed(tenure.holder());
+            failure = failure.isEmpty() ? replayCache.failureOf(tenure.holder()) : failure;
         }
         if (!closedLineage.isEmpty() && (failedReads > 0 || steps > 0)) {
-            return Optional.of(new Control.CopyProgress(partition, 0, steps, false, failedReads, lackingBytes));
+            return Optional.of(
+                    new Control.CopyProgress(partition, 0, steps, false, failedReads, lackingBytes, failure));
         }
         return copy == null ? Optional.empty() : Optional.of(copy.progress());
     }

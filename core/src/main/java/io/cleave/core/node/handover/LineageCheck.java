@@ -34,8 +34,8 @@ record LineageCheck(Partition partition, Table table, ReplayCache replayCache) {
             return Verdict.UNKNOWN;
         }
         if (replay.lastStamp() < stampNeeded) {
-            // If it is gone altogether, an adoption is the best that there is.
-            return replay.next() == 0 ? Verdict.HOLDS : Verdict.LACKS;
+            // If it is lost, wholly or in part, an adoption is the best that there is.
+            return replay.next() == 0 || replay.hasGaps() ? Verdict.HOLDS : Verdict.LACKS;
         }
         if (tenure.equals(partition.lineage().get(0))) {
             return Verdict.HOLDS;

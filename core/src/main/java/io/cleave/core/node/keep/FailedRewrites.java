@@ -1,16 +1,16 @@
 package io.cleave.core.node.keep;
 
+import io.cleave.core.Futures;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.topic.Topic;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 
 /** The topics whose last rewrite failed, and when each may be tried again. */
 final class FailedRewrites {
@@ -21,6 +21,7 @@ final class FailedRewrites {
     private static final long WAIT_NANOS_PER_BYTE = 16_000;
 
     private static final int FAILURES_BY_CHANCE = 2;
+    private static final int MOST_NAMED = 4;
     private static final long REPORT_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
 
     private record Failure(Topic topic, long start, int count, long retryAtNanos, String cause) {
@@ -45,16 +46,9 @@ final class FailedRewrites {
         int count = last == null ? 1 : last.count() + 1;
         long wait = (FIRST_WAIT_NANOS << Math.min(count, MAX_DOUBLINGS))
                 + (count > FAILURES_BY_CHANCE ? bytesWritten * WAIT_NANOS_PER_BYTE : 0);
-        Throwable cause =
-                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+
         failures.put(
-                topic.hash(),
-                new Failure(
-                        topic,
-                        topic.start(),
-                        count,
-                        nowNanos + wait,
-                        Objects.requireNonNullElse(cause.getMessage(), cause.toString())));
+                topic.hash(), new Failure(topic, topic.start(), count, nowNanos + wait, Futures.messageOf(failure)));
         waiting.add(topic.hash());
         if (count > FAILURES_BY_CHANCE && nowNanos >= nextReportNanos) {
             nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
@@ -94,5 +88,15 @@ final class FailedRewrites {
                 .findFirst()
                 .map(Failure::describe)
                 .orElse("");
+    }
+
+    /** The same, of those that have failed too often for it to be chance. */
+    String describeLastingAmong(Set<Long> hashes) {
+        return failures.values().stream()
+                .filter(failure -> failure.count() > FAILURES_BY_CHANCE
+                        && hashes.contains(failure.topic().hash()))
+                .limit(MOST_NAMED)
+                .map(Failure::describe)
+                .collect(Collectors.joining("; "));
     }
 }

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which of an owner's topics are rewritten, and when. First come those that an edit waits to have secured, then those
- * that the {@link RoundSweep} has found in the cut, and then those that its own patrol has found due for compaction.
+ * that the {@link RoundSweep} has found in the cut, then those that a loss may have touched, and then those that its own patrol
+ * has found due for compaction.
  */
 public final class Keeper {
     private static final long PATROL_NANOS_PER_TOPIC = 50_000;
@@ -45,6 +46,7 @@ public final class Keeper {
     private final Keeping keeping;
     private final Rewrites rewrites;
     private final FailedRewrites failures;
+    private final LossChecks losses;
     private final Set<Long> due = new LinkedHashSet<>();
     private RoundSweep sweep;
     private boolean isHandingOver;
@@ -70,6 +72,7 @@ public final class Keeper {
         keeping = store.keeping;
         failures = new FailedRewrites(state, environment.events());
         rewrites = new Rewrites(state, environment, store, settings.rewrites());
+        losses = new LossChecks(state, rewrites, this::isKept);
         sweep = new RoundSweep(state, environment, keeping, rewrites, settings.chunkTopics());
         patrolledAtNanos = environment.clock().nanos();
     }
@@ -100,7 +103,7 @@ public final class Keeper {
                 state.table().rounds().number(),
                 sweep.swept(),
                 keeping.wantsGate(),
-                heldBy,
+                heldBy.isEmpty() ? failures.describeLastingAmong(losses.unchecked()) : heldBy,
                 lacksRoom,
                 keptBytes,
                 keeping.fleetingBytes());
@@ -111,7 +114,10 @@ public final class Keeper {
         long earned = (now - patrolledAtNanos) / PATROL_NANOS_PER_TOPIC;
         if (earned >= FEWEST_PER_PATROL) {
             patrolledAtNanos = now;
-            failures.release(now, sweep::lookAgain);
+            failures.release(now, hash -> {
+                sweep.lookAgain(hash);
+                losses.lookAgain(hash);
+            });
             if ((state.topics.mayNeedUpkeep() || keeping.mustKeep(TopicSettings.NONE)) && !isStalled.getAsBoolean()) {
                 patrol((int) Math.min(earned, MOST_PER_PATROL), now);
             }
@@ -128,8 +134,12 @@ public final class Keeper {
         rewrites.await(keeping.awaited());
         startFrom(keeping.awaited(), false);
         startFrom(sweep.toRewrite, true);
+        boolean hasMoreToCheck = losses.step(now);
+        startFrom(losses.toStart, false);
         startFrom(due, false);
-        return sweep.step() || (!sweep.toRewrite.isEmpty() && rewrites.hasRoom()) ? now : Long.MAX_VALUE;
+        return sweep.step() || hasMoreToCheck || (!sweep.toRewrite.isEmpty() && rewrites.hasRoom())
+                ? now
+                : Long.MAX_VALUE;
     }
 
     private void patrol(int topics, long now) {
@@ -212,8 +222,10 @@ public final class Keeper {
             Topic topic = state.served(hash);
             if (topic == null || !isKept(topic)) {
                 sweep.lookAgain(hash);
-
-            } else if (isInCut || isDue(topic, environment.clock().nanos())) {
+                losses.forget(hash);
+            } else if (isInCut
+                    || losses.unchecked().contains(hash)
+                    || isDue(topic, environment.clock().nanos())) {
                 rewrite(topic, isInCut);
             }
         }
@@ -221,13 +233,22 @@ public final class Keeper {
 
     private void rewrite(Topic topic, boolean isInCut) {
         Table table = state.table();
+        boolean needsSecuring = keeping.standingOf(topic).needsSecuring();
+        // Whatever else it is due for is found again afterwards.
+        boolean followsLoss = !needsSecuring && losses.unchecked().contains(topic.hash());
+        if (followsLoss) {
+            losses.begins(topic.hash());
+        } else if (needsSecuring) {
+            losses.add(topic);
+        }
         RewritePlan plan = new RewritePlan(
                 topic.keptView(),
                 keeping.standingOf(topic),
                 table.tableEpoch(),
                 table.rounds().cut()::of,
                 topic.settings().compacts(),
-                passFor(topic, isInCut));
+                followsLoss ? null : passFor(topic, isInCut),
+                followsLoss);
         rewrites.start(topic, plan, this::ended);
     }
 
@@ -250,6 +271,7 @@ public final class Keeper {
     }
 
     private void ended(Topic topic, long bytesWritten, @Nullable Throwable failure) {
+        losses.ended(topic.hash(), failure == null);
         if (failure == null) {
             failures.remove(topic.hash());
             sweep.lookAgain(topic.hash());

@@ -4,6 +4,7 @@ import io.cleave.core.archive.Archive;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.log.RecordPosition;
+import io.cleave.core.log.SoundEntries;
 import io.cleave.core.node.serve.TopicStore;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.OwnerState;
@@ -12,6 +13,7 @@ import io.cleave.core.rewrite.RewriteLimits;
 import io.cleave.core.rewrite.RewritePlan;
 import io.cleave.core.rewrite.RewriteSite;
 import io.cleave.core.topic.BatchFormat;
+import io.cleave.core.topic.LossCut;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.settings.TopicSettings;
 import java.util.HashSet;
@@ -46,6 +48,9 @@ final class Rewrites {
     /** By log id. Each was asked for in the present round, so one read of the store serves all the topics. */
     private Map<Long, CompletableFuture<Long>> firstKept = new ConcurrentHashMap<>();
 
+    /** By log id, for the topics that are being checked after a loss. */
+    private Map<Long, CompletableFuture<SoundEntries>> soundEntries = new ConcurrentHashMap<>();
+
     private long heapBytes;
 
     Rewrites(OwnerState state, NodeEnvironment environment, TopicStore store, RewriteLimits limits) {
@@ -60,6 +65,11 @@ final class Rewrites {
     void roundBegins() {
         firstKept = new ConcurrentHashMap<>();
         outbox.roundBegins();
+    }
+
+    /** There are topics to check for which what was known of the logs may be too old. */
+    void lookAtLogsAgain() {
+        soundEntries = new ConcurrentHashMap<>();
     }
 
     boolean isRunning(long hash) {
@@ -88,8 +98,7 @@ final class Rewrites {
         running.add(topic.hash());
         Site site = new Site(topic, plan.pass() != null);
         state.log.afterDurable(() -> {
-            var unused = new Rewrite(plan, site)
-                    .run()
+            var unused = (plan.followsLoss() ? site.mend(plan) : new Rewrite(plan, site).run())
                     .whenCompleteAsync(
                             (done, failure) -> {
                                 heapBytes -= bytes;
@@ -97,6 +106,7 @@ final class Rewrites {
                                 awaited.remove(topic.hash());
                                 if (failure != null) {
                                     site.logStarts.clear();
+                                    site.sound.values().removeIf(CompletableFuture::isCompletedExceptionally);
                                 }
                                 listener.ended(topic, site.bytesWritten, failure);
                             },
@@ -108,6 +118,7 @@ final class Rewrites {
         private static final int LOSSES_LOGGED = 20;
 
         private final Map<Long, CompletableFuture<Long>> logStarts = firstKept;
+        private final Map<Long, CompletableFuture<SoundEntries>> sound = soundEntries;
         private final Topic topic;
         private final TopicSettings settings;
         private final boolean compacts;
@@ -123,6 +134,17 @@ final class Rewrites {
             this.compacts = compacts;
             settings = topic.settings();
             archive = topic.archive();
+        }
+
+        /** Rewrites the topic only if a loss may have touched it. */
+        CompletableFuture<Void> mend(RewritePlan plan) {
+            LossCut lossCut =
+                    new LossCut(plan.view(), logs(), logId -> sound.computeIfAbsent(logId, logs()::soundEntries));
+            return CompletableFuture.completedFuture(lossCut)
+                    .thenComposeAsync(LossCut::find, lane)
+                    .thenCompose(cut -> cut.isEmpty()
+                            ? CompletableFuture.completedFuture(null)
+                            : new Rewrite(plan.afterLoss(logId -> cut.getOrDefault(logId, 0L)), this).run());
         }
 
         @Override

@@ -23,6 +23,12 @@ final class Bookmarks {
         this.spacing = spacing;
     }
 
+    /** No replay may count on a checkpoint that has begun so far. */
+    void forget() {
+        last.clear();
+        current.clear();
+    }
+
     void checkpointBegins() {
         last = current;
         current = new ArrayDeque<>();

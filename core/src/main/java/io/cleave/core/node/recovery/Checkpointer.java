@@ -3,6 +3,7 @@ package io.cleave.core.node.recovery;
 import io.cleave.core.Clock;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.item.ItemCodec;
+import io.cleave.core.lifecycle.Losses;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.node.state.LocalPartition;
@@ -11,6 +12,8 @@ import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.node.state.Stage;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.RingItem;
+import io.cleave.core.table.Member;
+import io.cleave.core.table.Table;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicMemory;
 import java.time.Duration;
@@ -50,6 +53,9 @@ public final class Checkpointer {
     private static final int OVERDUE_STEP_BYTES = 16 << 10;
     private static final long OVERDUE_STEP_NANOS = Duration.ofMillis(20).toNanos();
 
+    /** Answers wait meanwhile, so only the disks set the pace. */
+    private static final long URGENT_STEP_NANOS = Duration.ofMillis(1).toNanos();
+
     /** Topics still to write: the stage's, or the held ones if there is no stage. */
     private record Sweep(@Nullable Stage stage, HashRange left) {}
 
@@ -72,6 +78,9 @@ public final class Checkpointer {
     private long restUntilSize;
     private long finishedAtNanos;
     private long dueAtNanos;
+    private List<Member> members = List.of();
+    private long lossesAccepted;
+    private boolean isUrgent;
 
     public Checkpointer(OwnerState state, Clock clock, NodeSettings settings) {
         this.state = state;
@@ -97,7 +106,7 @@ public final class Checkpointer {
     public void setMaxAge(Duration maxAge) {
         if (maxAge.toNanos() != maxAgeNanos) {
             maxAgeNanos = maxAge.toNanos();
-            dueAtNanos = finishedAtNanos + maxAgeNanos;
+            dueAtNanos = isUrgent ? dueAtNanos : finishedAtNanos + maxAgeNanos;
         }
     }
 
@@ -105,6 +114,24 @@ public final class Checkpointer {
     public void hurry(long maxBytes) {
         if (writtenBytes <= maxBytes) {
             dueAtNanos = Math.min(dueAtNanos, clock.nanos());
+        }
+    }
+
+    /**
+     * Disks that are given up may have held any entry so far, even a part of the checkpoint that is under way. So a whole new one
+     * is written, and nothing more is acknowledged until an heir could start there.
+     */
+    @SuppressWarnings("ReferenceEquality") // Most commits leave the list of members as it is.
+    public void followLosses(Table table) {
+        long accepted = table.members() == members ? lossesAccepted : Losses.acceptedDuring(state.self, table);
+        members = table.members();
+        if (accepted != lossesAccepted) {
+            lossesAccepted = accepted;
+            isUrgent = true;
+            sweeps.clear();
+            bookmarks.forget();
+            dueAtNanos = clock.nanos();
+            log.holdAnswers();
         }
     }
 
@@ -133,7 +160,9 @@ public final class Checkpointer {
             log.flushEntry();
         }
         long before = size();
-        advance(sweeps.removeFirst(), overdue ? Math.max(share, OVERDUE_STEP_BYTES) : share);
+        advance(
+                sweeps.removeFirst(),
+                overdue ? Math.max(share, isUrgent ? MAX_STEP_BYTES : OVERDUE_STEP_BYTES) : share);
         if (size() - before > 2 * MAX_STEP_BYTES) {
             // A large group can't be written in parts, so the log must grow into it afterwards.
             restUntilSize = Math.max(restUntilSize, size() + CheckpointPace.USUAL * (size() - before));
@@ -141,10 +170,14 @@ public final class Checkpointer {
         paidUpToSize = size();
         if (sweeps.isEmpty()) {
             log.replayMayStartAt(beganAtEntry);
+            if (isUrgent) {
+                isUrgent = false;
+                log.answerAfterOpenEntry();
+            }
             finishedAtNanos = now;
             dueAtNanos = now + maxAgeNanos;
         } else if (overdue) {
-            dueAtNanos = now + OVERDUE_STEP_NANOS;
+            dueAtNanos = now + (isUrgent ? URGENT_STEP_NANOS : OVERDUE_STEP_NANOS);
         }
     }
 

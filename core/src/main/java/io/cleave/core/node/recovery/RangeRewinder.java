@@ -1,6 +1,7 @@
 package io.cleave.core.node.recovery;
 
 import io.cleave.core.Clock;
+import io.cleave.core.Futures;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.ring.HashRange;
@@ -48,6 +49,7 @@ final class RangeRewinder {
     private final Queue<Request> requests = new ArrayDeque<>();
 
     private String lastEvent = "";
+    private String lastFailure = "";
     private long retryAtNanos = Long.MIN_VALUE;
 
     RangeRewinder(Replayer replayer, Clock clock, Executor mailbox, Consumer<String> events) {
@@ -68,6 +70,11 @@ final class RangeRewinder {
             needed.ifPresent(this::enqueue);
         }
         return needed.isEmpty();
+    }
+
+    /** Why it is waiting, or nothing. */
+    String failure() {
+        return lastFailure;
     }
 
     private void enqueue(Request request) {
@@ -98,9 +105,11 @@ final class RangeRewinder {
         HashRange range = request.range();
         if (failure != null && !Expired.caused(failure) && !LostEntryException.caused(failure)) {
             report("waiting to read " + request + ": " + failure);
+            lastFailure = Futures.messageOf(failure);
             retryAtNanos = clock.nanos() + RETRY_NANOS;
             return;
         }
+        lastFailure = "";
         report(failure == null ? "recovered " + request : "goes on without " + request + ": " + failure);
         if (range == null) {
             request.whole().addTransfersOf(earlier);

@@ -18,6 +18,7 @@ import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.AppendRecord;
 import io.cleave.core.topic.CarrierMarks;
 import io.cleave.core.topic.FedOffset;
+import io.cleave.core.topic.LostAppends;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicTransactions;
 import io.cleave.core.transaction.Transactor;
@@ -54,6 +55,7 @@ public final class Replay {
     private final Set<Adoption> adoptions = new HashSet<>();
     private final Set<Transfer> transfers = new HashSet<>();
     private final List<HashRange> rewound = new ArrayList<>();
+    private ReplayGaps gaps = new ReplayGaps();
     private boolean hasAllTransfers;
     private long lastStamp;
     private boolean hasMetFirstLevel;
@@ -88,6 +90,7 @@ public final class Replay {
         adoptions.clear();
         transfers.clear();
         rewound.clear();
+        gaps = new ReplayGaps();
         hasAllTransfers = false;
         lastStamp = 0;
         next = 0;
@@ -121,19 +124,43 @@ public final class Replay {
         limit.enforce(topics);
     }
 
+    /** In place of {@link #apply}, for an entry that is gone for good. */
+    void passOver(long entry) {
+        gaps.add(entry, topics, stages.values());
+        countStep();
+    }
+
+    /** Shows progress, for work that applies no entry. */
+    void countStep() {
+        bytesApplied = bytes() + 1;
+    }
+
+    public boolean hasGaps() {
+        return !gaps.isEmpty();
+    }
+
+    String describeGaps() {
+        return gaps.toString();
+    }
+
     private void apply(ByteReader record, RecordPosition position, EntryHeader header) {
         switch (RecordKind.read(record)) {
             case APPEND -> {
                 AppendRecord append = AppendRecord.read(record);
                 Topic topic = topics.get(append.hash());
                 if (topic != null) {
+                    if (gaps.isOutdated(topic)) {
+                        topic = gaps.skipTo(topic, append.offset(), logId);
+                    }
                     topic.applyAppend(append, record.remaining(), position, header.wallMillis());
                     topics.put(topic, header.stamp());
                 }
             }
             case INDEX -> {
                 Topic topic = topics.get(record.int64());
-                if (topic != null) {
+                if (topic != null && gaps.isOutdated(topic)) {
+                    LostAppends.applyIndexNode(topic, record, position);
+                } else if (topic != null) {
                     topic.applyIndexNode(position);
                 }
             }
@@ -144,10 +171,16 @@ public final class Replay {
                 }
             }
             case BEGIN ->
-                withTopic(record.int64(), topic -> TopicTransactions.applyBegin(topic, TransactionRef.read(record)));
-            case COMMIT -> withTopic(record.int64(), topic -> TopicTransactions.applyCommit(topic, record.int64()));
+                withTopic(
+                        unlessOutdated(record.int64()),
+                        topic -> TopicTransactions.applyBegin(topic, TransactionRef.read(record)));
+            case COMMIT ->
+                withTopic(
+                        unlessOutdated(record.int64()), topic -> TopicTransactions.applyCommit(topic, record.int64()));
             case ABORT ->
-                withTopic(record.int64(), topic -> TopicTransactions.applyAbort(topic, record.int64(), position));
+                withTopic(
+                        unlessOutdated(record.int64()),
+                        topic -> TopicTransactions.applyAbort(topic, record.int64(), position));
             case FED -> withTopic(record.int64(), topic -> FedOffset.read(topic, record));
             case TOPICS -> topics.putAll(record, wanted);
             case BLOCK, EXTENTS -> {}
@@ -161,14 +194,19 @@ public final class Replay {
                 }
             }
             case TRANSACTOR -> {
-                if (topics.item(record.int64()) instanceof Transactor transactor && !transactor.isDeleted()) {
+                if (topics.item(unlessOutdated(record.int64())) instanceof Transactor transactor
+                        && !transactor.isDeleted()) {
                     while (record.remaining() > 0) {
                         TransactorChange.read(record).applyTo(transactor);
                     }
                     topics.put(transactor, header.stamp());
                 }
             }
-            case STAGE_RESET -> removeStage(record.varint());
+            case STAGE_RESET -> {
+                long partition = record.varint();
+                removeStage(partition);
+                gaps.stageBegins(partition);
+            }
             case STAGED ->
                 stages.computeIfAbsent(record.varint(), partition -> new ItemMap())
                         .putAll(record, wanted);
@@ -176,15 +214,32 @@ public final class Replay {
             case ADOPT -> {
                 Adoption adoption = new Adoption(record.varint(), record.varint());
                 topics.paste(new HashRange(record.int64(), record.int64()), removeStage(adoption.partition()));
-                adoptions.add(adoption);
+                if (gaps.isWholeStage(adoption.partition())) {
+                    adoptions.add(adoption);
+                }
             }
-            case ADOPTED_EARLIER -> adoptions.add(new Adoption(record.varint(), record.varint()));
+            case ADOPTED_EARLIER -> remindOf(new Adoption(record.varint(), record.varint()));
             case UNRECORDED -> recordedForNanos = record.varint();
             case TRANSFERS -> {
                 while (record.remaining() > 0) {
                     apply(Transfer.read(record));
                 }
             }
+        }
+    }
+
+    /** A transaction's step makes no sense without the earlier ones, so an item that may have missed some is given up. */
+    private long unlessOutdated(long hash) {
+        if (gaps.isOutdated(topics.item(hash))) {
+            topics.remove(hash);
+        }
+        return hash;
+    }
+
+    /** After a gap, what was adopted may be missing here. The log that it came from is then the better one. */
+    private void remindOf(Adoption adoption) {
+        if (gaps.isEmpty()) {
+            adoptions.add(adoption);
         }
     }
 
@@ -200,7 +255,7 @@ public final class Replay {
         transfers.add(transfer);
         if (transfer.adoption() != null) {
             // The table may have recorded this adoption, and then lost that commit.
-            adoptions.add(new Adoption(transfer.adoption().partition(), transfer.ringVersion()));
+            remindOf(new Adoption(transfer.adoption().partition(), transfer.ringVersion()));
         }
     }
 
@@ -225,6 +280,11 @@ public final class Replay {
     /** The epoch matters: the same log may hold the range from an earlier tenure, long out of date. */
     public boolean hasAdopted(long partition, long epoch) {
         return adoptions.contains(new Adoption(partition, epoch));
+    }
+
+    /** For a hash that it covers, and whose item still exists. False only if the writer never had that. */
+    boolean mayHaveHeld(long hash) {
+        return topics.item(hash) != null || transfers.size() >= TransferLog.MAX_KEPT || transfers.stream().anyMatch(transfer -> transfer.range().contains(hash));
     }
 
     /** Empty unless that adoption was made before the table began the epoch {@code tableEpoch}. */
@@ -295,6 +355,8 @@ public final class Replay {
     }
 
     public Optional<Staged> takeStage(long partition) {
-        return Optional.ofNullable(cursors.get(partition)).map(cursor -> new Staged(removeStage(partition), cursor));
+        return Optional.ofNullable(cursors.get(partition))
+                .filter(cursor -> gaps.isWholeStage(partition))
+                .map(cursor -> new Staged(removeStage(partition), cursor));
     }
 }

@@ -1,5 +1,6 @@
 package io.cleave.core.node.recovery;
 
+import io.cleave.core.Futures;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.ring.HashRange;
@@ -9,6 +10,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,7 @@ public final class ReplayCache {
         boolean whole;
         boolean wasReadAhead;
         long failures;
+        String failure = "";
         long wantedAtNanos;
         long retryAtNanos = Long.MIN_VALUE;
 
@@ -113,6 +116,15 @@ public final class ReplayCache {
     public long failedReads(Incarnation writer) {
         Archive archive = archives.get(writer);
         return archive == null || archive.whole ? 0 : archive.failures;
+    }
+
+    /** Why the last of those reads failed, in words for an operator, or nothing. */
+    public String failureOf(Incarnation writer) {
+        Archive archive = archives.get(writer);
+        if (archive == null) {
+            return "";
+        }
+        return archive.whole ? rewinder.failure() : archive.failure;
     }
 
     /** What the range would take if a whole replay had to give it up for lack of memory, and otherwise 0. */
@@ -224,24 +236,39 @@ public final class ReplayCache {
         (toTheEnd
                         ? environment.logs().close(writer.logId())
                         : environment.logs().knownDurable(writer.logId()))
-                .thenCompose(end -> toTheEnd ? replayer.advance(sofar, end) : replayer.keepUp(sofar, end))
+                .thenCompose(end -> toTheEnd ? replayToTheEnd(sofar, end) : replayer.keepUp(sofar, end))
                 .whenCompleteAsync(
                         (replay, failure) -> {
                             archive.reading = false;
                             if (replay != null) {
                                 archive.whole = toTheEnd;
-                            } else if (toTheEnd && LostEntryException.caused(failure)) {
-                                sofar.clear();
-                                archive.whole = true;
-                                environment
-                                        .events()
-                                        .accept("goes on without the topics in the log of " + writer + ": " + failure);
+                                reportGaps(writer, replay);
                             } else if (toTheEnd) {
                                 failed(writer, archive, failure);
                             }
                             whenRead.run();
                         },
                         environment.mailbox());
+    }
+
+    private CompletableFuture<Replay> replayToTheEnd(Replay sofar, long end) {
+        return replayer.advance(sofar, end)
+                .exceptionallyCompose(failure -> LostEntryException.caused(failure)
+                        ? new Salvage(replayer, sofar, end).run()
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private void reportGaps(Incarnation writer, Replay replay) {
+        if (replay.hasGaps()) {
+            environment
+                    .events()
+                    .accept(
+                            replay.next() == 0
+                                    ? "goes on without the topics in the log of " + writer
+                                            + ", since an operator has accepted the loss of all its entries"
+                                    : "goes on with what is left of the log of " + writer + ", without "
+                                            + replay.describeGaps());
+        }
     }
 
     /** Says, when it is run, what has been read since now. */
@@ -263,6 +290,7 @@ public final class ReplayCache {
 
     private void failed(Incarnation writer, Archive archive, @Nullable Throwable failure) {
         archive.failures++;
+        archive.failure = failure == null ? "" : Futures.messageOf(failure);
         archive.retryAtNanos = environment.clock().nanos() + RETRY_NANOS;
         String reason = "waiting to read the log of " + writer + ": " + failure;
         if (!reason.equals(lastFailure)) {

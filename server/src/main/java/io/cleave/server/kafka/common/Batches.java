@@ -135,6 +135,10 @@ public final class Batches {
         return batch.remaining() >= RECORDS && (batch.getShort(batch.position() + ATTRIBUTES) & TRANSACTIONAL_BIT) != 0;
     }
 
+    public static boolean hasNoRecords(ByteBuffer batch) {
+        return batch.getInt(batch.position() + RECORD_COUNT) == 0;
+    }
+
     public static boolean isMarker(ByteBuffer batch) {
         return (batch.getShort(ATTRIBUTES) & CONTROL_BIT) != 0;
     }

@@ -1,5 +1,7 @@
 package io.cleave.server.kafka.fetch;
 
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import io.cleave.server.kafka.common.Batches;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.server.kafka.common.TopicIds;
@@ -122,4 +124,9 @@ public final class FetchMessages {
         }
         return response.setResponses(List.copyOf(topics.values()));
     }
+
+/** Takes a lone batch without records out of an answer, if the client can't bear that. It gets the next record once there is one. */
+public static PartitionData bearableFor(KafkaRequest request, PartitionData answer) {
+  return answer.records() != null && answer.records().sizeInBytes() == Batches.RECORDS && request.client().failsAtBatchWithoutRecords() ? answer.setRecords(MemoryRecords.EMPTY) : answer;
+}
 }

@@ -75,7 +75,7 @@ record PollReport(
         if (!knowsTransactions && finding.hasTransactionalBatches()) {
             return PollResult.refusal(finding.cursor().partition().index(), Errors.UNSUPPORTED_VERSION);
         }
-        PartitionData data = finding.describe(request.version());
+        PartitionData data = FetchMessages.bearableFor(request, finding.describe(request.version()));
         TopicView view = finding.view();
         // The life confirms the records that a gateway holds, so it isn't given for deleted ones that there was no time
         // to read.

@@ -184,7 +184,23 @@ final class PollResult {
     }
 
     CompletableFuture<List<StoredBatch>> copy(LogReader logs, int bytes) {
-        return Objects.requireNonNull(view).read(logs, offset, bytes);
+        return copyFrom(offset, logs, bytes);
+    }
+
+    /**
+     * A batch without records takes readers to the end, past last records that were lost or aborted. Several clients move on only
+     * by the records that they get, so it is left out once anything follows it.
+     */
+    private CompletableFuture<List<StoredBatch>> copyFrom(long from, LogReader logs, int bytes) {
+        long end = end();
+        return Objects.requireNonNull(view).read(logs, from, bytes).thenCompose(read -> {
+            List<StoredBatch> useful = read.stream()
+                    .filter(batch -> batch.end() >= end || !Batches.hasNoRecords(ByteBuffer.wrap(batch.batch())))
+                    .toList();
+            return useful.isEmpty() && !read.isEmpty()
+                    ? copyFrom(read.get(read.size() - 1).end(), logs, bytes)
+                    : CompletableFuture.completedFuture(useful);
+        });
     }
 
     void keep(long first, int count, ByteBuffer batch, FetchedBytes memory, long expectedBytes) {

@@ -14,9 +14,7 @@ final class Overlaps {
      * they have in common agree in their producer, numbers, keys, values and headers.
      */
     static int recordsShared(ByteBuffer retry, ByteBuffer stored, int from) {
-        if (retry.getLong(Batches.PRODUCER) != stored.getLong(Batches.PRODUCER)
-                || retry.getShort(Batches.PRODUCER_EPOCH) != stored.getShort(Batches.PRODUCER_EPOCH)
-                || retry.getInt(Batches.SEQUENCE) != sequenceAfter(from, stored)) {
+        if (!haveOneProducer(retry, stored) || retry.getInt(Batches.SEQUENCE) != sequenceAfter(from, stored)) {
             return 0;
         }
         ByteBuffer ours = recordsAfter(0, retry);
@@ -28,6 +26,39 @@ final class Overlaps {
             }
         }
         return shared;
+    }
+
+    /** Whether a batch that compaction may have thinned has another record under one of the retry's sequence numbers. */
+    static boolean contradicts(ByteBuffer retry, ByteBuffer thinned) {
+        if (!haveOneProducer(retry, thinned)) {
+            return false;
+        }
+        ByteBuffer ours = recordsAfter(0, retry);
+        int passed = 0;
+        for (ByteBuffer theirs = recordsAfter(0, thinned); theirs.hasRemaining(); ) {
+            int place = (sequenceAfter(offsetDeltaOfNext(theirs), thinned) - retry.getInt(Batches.SEQUENCE))
+                    & Integer.MAX_VALUE;
+            ByteBuffer contents = nextContents(theirs);
+            for (; place < retry.getInt(Batches.RECORD_COUNT) && passed <= place; passed++) {
+                if (!nextContents(ours).equals(contents) && passed == place) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static boolean haveOneProducer(ByteBuffer one, ByteBuffer other) {
+        return one.getLong(Batches.PRODUCER) == other.getLong(Batches.PRODUCER)
+                && one.getShort(Batches.PRODUCER_EPOCH) == other.getShort(Batches.PRODUCER_EPOCH);
+    }
+
+    private static int offsetDeltaOfNext(ByteBuffer records) {
+        ByteBuffer record = records.duplicate();
+        ByteUtils.readVarint(record);
+        record.get();
+        ByteUtils.readVarlong(record);
+        return ByteUtils.readVarint(record);
     }
 
     /**

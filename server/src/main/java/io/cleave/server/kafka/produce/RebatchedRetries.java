@@ -5,6 +5,7 @@ import io.cleave.core.log.LogReader;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
+import io.cleave.core.topic.KeptView;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.StoredBatch;
 import io.cleave.core.topic.TopicStateResult;
@@ -18,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * After a lost connection Sarama forms its batches anew, so a retry can be part of a stored batch, or begin in one and run past
@@ -98,7 +100,7 @@ final class RebatchedRetries {
                     .thenComposeAsync(
                             stored -> isIntactAt(offset, stored)
                                     ? compareWith(append, offset, stored.get(0))
-                                    : CompletableFuture.completedFuture(UNDECIDED),
+                                    : compareWithWhatIsLeft(append, offset, view, stored),
                             thread);
         }
 
@@ -110,32 +112,87 @@ final class RebatchedRetries {
                             == stored.get(0).records();
         }
 
+        /** A record that compaction has removed was stored, and only its sequence number is left to go by. */
+        private CompletableFuture<Appended> compareWithWhatIsLeft(
+                Append append, long offset, TopicView view, List<StoredBatch> stored) {
+            if (!(view instanceof KeptView kept)
+                    || offset >= kept.archive().cleaned().thinnedTo()) {
+                return CompletableFuture.completedFuture(UNDECIDED);
+            }
+            return stored.stream().anyMatch(left -> Overlaps.contradicts(append.batch(), ByteBuffer.wrap(left.batch())))
+                    ? CompletableFuture.completedFuture(DIFFERENT)
+                    : appendTheNewOnes(append, offset, 1, append.records());
+        }
+
+        /**
+         * Finds by halving how many of its first records are stored, which is at least and at most so many. The owner takes the rest
+         * only from the right record on, and its refusal of any other says on which side that lies.
+         */
+        private CompletableFuture<Appended> appendTheNewOnes(Append append, long offset, int least, int most) {
+            if (least == append.records() || least > most) {
+                return CompletableFuture.completedFuture(least > most ? UNDECIDED : new Appended(Outcome.OK, offset));
+            }
+            int guess = (least + most) >>> 1;
+            Append rest = withoutFirst(guess, append);
+            if (rest == null) {
+                return CompletableFuture.completedFuture(Appended.without(Outcome.TOO_LARGE));
+            }
+            return append(rest)
+                    .thenComposeAsync(
+                            result -> {
+                                if (result.overlaps() && guess < append.records() - 1) {
+                                    return appendTheNewOnes(append, offset, guess + 1, most);
+                                }
+                                if (result.overlaps()) {
+                                    return CompletableFuture.completedFuture(
+                                            joined(offset, guess, new Appended(Outcome.OK, result.offset())));
+                                }
+                                return result.outcome() == Outcome.OUT_OF_SEQUENCE
+                                        ? appendTheNewOnes(append, offset, least, guess - 1)
+                                        : CompletableFuture.completedFuture(joined(offset, guess, result));
+                            },
+                            thread);
+        }
+
+        private CompletableFuture<Appended> append(Append rest) {
+            CompletableFuture<Appended> appended = new CompletableFuture<>();
+            broker.append(request.tags().route(), List.of(rest), results -> appended.complete(results.get(0)));
+            return appended;
+        }
+
         private CompletableFuture<Appended> compareWith(Append append, long offset, StoredBatch stored) {
             int shared = Overlaps.recordsShared(
                     append.batch(), ByteBuffer.wrap(stored.batch()), (int) (offset - stored.offset()));
             if (shared == 0 || shared == append.records()) {
                 return CompletableFuture.completedFuture(shared == 0 ? DIFFERENT : new Appended(Outcome.OK, offset));
             }
-            BatchChecker checker = new BatchChecker(1, true, 0);
-            if (checker.check(
-                            append.partition(),
-                            false,
-                            append.transaction(),
-                            Overlaps.withoutFirst(shared, append.batch()))
-                    != null) {
+            Append rest = withoutFirst(shared, append);
+            if (rest == null) {
                 return CompletableFuture.completedFuture(Appended.without(Outcome.TOO_LARGE));
             }
-            Append rest = checker.accepted().get(0);
-            CompletableFuture<Appended> appended = new CompletableFuture<>();
-            broker.append(request.tags().route(), List.of(rest), results -> appended.complete(results.get(0)));
+
             // A topic reports an overlap only within a producer's last five batches, so this ends.
-            return appended.thenComposeAsync(
+            return append(rest)
+                    .thenComposeAsync(
                             result -> result.overlaps()
                                     ? compare(rest, result.offset())
                                     : CompletableFuture.completedFuture(result),
                             thread)
                     .thenApply(result -> joined(offset, shared, result));
         }
+    }
+
+    /** Null if the rest has grown too large. */
+    private static @Nullable Append withoutFirst(int records, Append append) {
+        BatchChecker checker = new BatchChecker(1, true, 0);
+        return checker.check(
+                                append.partition(),
+                                false,
+                                append.transaction(),
+                                Overlaps.withoutFirst(records, append.batch()))
+                        == null
+                ? checker.accepted().get(0)
+                : null;
     }
 
     /** An answer has one offset, so it can name none if another producer's records lie between the two parts. */

@@ -1,5 +1,9 @@
 package io.cleave.server.log.bookkeeper;
 
+import io.cleave.core.table.Member;
+import io.cleave.core.log.LostEntryException;
+import io.cleave.core.table.Table;
+import java.util.function.Supplier;
 import com.google.common.base.Throwables;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.ReclaimedEntryException;
@@ -53,6 +57,7 @@ final class ChainReader {
     }
 
     private final ChainStore chains;
+private final Supplier<Table> tables;
     private final ReadHandles handles;
     private final InstanceCheck instance;
     private final Loop loop;
@@ -66,13 +71,13 @@ final class ChainReader {
     private int inFlight;
 
     ChainReader(
-            ChainStore chains,
-            ReadHandles handles,
+            ChainStore chains, Supplier<Table> tables, ReadHandles handles,
             InstanceCheck instance,
             Loop loop,
             LogResources budget,
             ByteBufAllocator allocator) {
         this.instance = instance;
+this.tables = tables;
         this.chains = chains;
         this.handles = handles;
         this.loop = loop;
@@ -215,7 +220,8 @@ final class ChainReader {
 
     private Exception reason(Key key, Throwable failure) {
         if (wasReclaimed(key, failure)) {
-            return new ReclaimedEntryException(key.logId(), key.entry());
+            // No node held it, so the operator's word for any of them counts.
+return tables.get().members().stream().allMatch(member -> chains.isOfEarlierEpoch(member.lossAcceptedAt())) ? new ReclaimedEntryException(key.logId(), key.entry(), tables.get().members().stream().filter(Member::live).map(Member::id).limit(1).toList()) : new LostEntryException(key.logId(), key.entry());
         }
         return hasExpired(key)
                 ? new Expired(key.logId(), key.entry())

@@ -1,6 +1,8 @@
 package io.cleave.server.log.builtin;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Sets;
+import io.cleave.core.Futures;
 import io.cleave.core.log.BackupMark;
 import io.cleave.core.log.DiskUsage;
 import io.cleave.core.log.ExpiryWish;
@@ -9,7 +11,10 @@ import io.cleave.core.log.Logs;
 import io.cleave.core.log.RecordPosition;
 import io.cleave.core.log.RecordRequest;
 import io.cleave.core.log.RecordSink;
+import io.cleave.core.log.Remains;
+import io.cleave.core.log.SoundEntries;
 import io.cleave.core.metrics.LatencyTotal;
+import io.cleave.core.node.recovery.RemainsSearch;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.protocol.Records;
 import io.cleave.core.ring.Address;
@@ -91,6 +96,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     private final LogStarts starts;
     private final WatchedChains everyChain;
     private final CopyCensus census;
+    private final RemainsSearch search;
     private volatile @Nullable LogWriter newestWriter;
     private volatile @Nullable Repairer repairer;
     private volatile @Nullable DiskShedder shedder;
@@ -139,6 +145,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
         closer = new LogCloser(chains, tables, reading);
         everyChain = new WatchedChains(chains);
         census = new CopyCensus(everyChain, tables, scheduler::compute);
+        search = new RemainsSearch(this, this::endsOfAllLogs, tables, scheduler::compute);
     }
 
     @Override
@@ -215,6 +222,16 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     @Override
     public CompletableFuture<Long> firstKeptAfresh(long logId) {
         return starts.firstKeptAfresh(logId);
+    }
+
+    @Override
+    public CompletableFuture<Remains> remainsOf(long hash, long life) {
+        return search.remainsOf(hash, life);
+    }
+
+    @Override
+    public CompletableFuture<SoundEntries> soundEntries(long logId) {
+        return new LogDamage(chains, tables, this).soundEntries(logId);
     }
 
     @Override
@@ -442,6 +459,16 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     public long replayFrom(long logId) {
         LogWriter writer = newestWriter;
         return writer != null && writer.logId() == logId ? writer.replayFrom() : 0;
+    }
+
+    private CompletableFuture<Map<Long, Long>> endsOfAllLogs() {
+        return chains.logIds()
+                .thenCompose(logIds -> Futures.all(
+                        logIds,
+                        logId -> chains.read(logId)
+                                .thenComposeAsync(chain -> DurableProbe.closely(chain, reading), reading.loop())
+                                .thenApply(end -> Map.entry(logId, end))))
+                .thenApply(ImmutableMap::copyOf);
     }
 
     private CompletableFuture<List<Ledger>> allLedgers() {

@@ -95,7 +95,11 @@ public final class ChainStore {
 
     /** Whether it began before the store last went back, so that a history which was given up may have deleted it. */
     public boolean isRestored(long ledgerId) {
-        return Ledger.tableVersion(ledgerId) < epochBeganAt.getAsLong();
+        return isOfEarlierEpoch(Ledger.tableVersion(ledgerId));
+    }
+
+    public boolean isOfEarlierEpoch(long tableVersion) {
+        return tableVersion < epochBeganAt.getAsLong();
     }
 
     public BorrowedChains borrowed() {

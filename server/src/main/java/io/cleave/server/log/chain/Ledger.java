@@ -174,6 +174,14 @@ public record Ledger(
         return copies.stream().anyMatch(copy -> copy.isGivenUp(table));
     }
 
+    /** Of an ended ledger: whether a live node still has a disk that holds all of it. */
+    public boolean hasWholeCopyInReach(Table table) {
+        return copies.stream().anyMatch(copy -> {
+            Member member = table.member(copy.node());
+            return copy.whole() == end && member != null && member.live() && !copy.isReplaced(table);
+        });
+    }
+
     public boolean vouchesFor(int node, long entry) {
         return copyOn(node).filter(copy -> entry < copy.whole()).isPresent();
     }

@@ -10,6 +10,7 @@ import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.chain.StoreMoment;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -84,7 +85,11 @@ public final class LogCloser {
                 .toList();
         boolean emptied =
                 table.tableEpoch() > 0 && closed.end() == 0 && !copies.isEmpty() && table.reliesOnLogOf(writer);
-        if (emptied && copies.stream().noneMatch(copy -> copy.isLossAccepted(table))) {
+        if (emptied
+                && copies.stream()
+                        .noneMatch(copy -> copy.isLossAccepted(table)
+                                && !chains.isOfEarlierEpoch(Objects.requireNonNull(table.member(copy.node()))
+                                        .lossAcceptedAt()))) {
             throw new IllegalStateException(
                     ("no running node has any of the log of %s, which was written to nodes %s. Start"
                                     + " every node that the cluster had. If the records have expired or are gone, give them up with"

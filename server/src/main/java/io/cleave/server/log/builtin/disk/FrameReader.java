@@ -5,7 +5,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.nio.channels.ClosedByInterruptException;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -63,9 +65,13 @@ final class FrameReader {
             if (Frames.unwrap(frame, place)) {
                 return frame;
             }
-            throw new DamageException(path + " is damaged at byte " + place.offset(), null);
         } catch (NoSuchFileException e) {
             throw new DamageException(path + " has gone", e);
+        } catch (FileSystemException | ClosedChannelException notTheDisksFault) {
+            throw notTheDisksFault;
+        } catch (IOException e) {
+            throw new DamageException(path + " can't be read at byte " + place.offset(), e);
         }
+        throw new DamageException(path + " is damaged at byte " + place.offset(), null);
     }
 }

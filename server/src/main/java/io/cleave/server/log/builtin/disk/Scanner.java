@@ -1,21 +1,22 @@
 package io.cleave.server.log.builtin.disk;
 
+import io.cleave.server.log.builtin.disk.io.Blocks;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the sound frames of a file, in order, passing over whatever is torn or damaged. */
+/** Finds the sound frames of a file, in order, passing over whatever is torn, damaged or unreadable. */
 final class Scanner {
-    private static final int SEARCH_BYTES = 16 << 10;
 
     private final FileChannel channel;
     private final FileId file;
     private final long size;
     private final ByteBuf frame = Unpooled.buffer();
-    private final ByteBuffer searched = ByteBuffer.allocate(SEARCH_BYTES);
+    private final ByteBuffer searched = ByteBuffer.allocate(Blocks.BYTES + Long.BYTES);
     private long offset;
 
     Scanner(FileChannel channel, FileId file, long from) throws IOException {
@@ -29,8 +30,7 @@ final class Scanner {
     @Nullable
     FileLocation next() throws IOException {
         while (offset < size) {
-            int length = Frames.lengthAt(channel, file, offset);
-            if (length >= 0 && Frames.read(channel, file, offset, length, frame.clear())) {
+            if (readFrame()) {
                 FileLocation found = Frames.placeOf(frame, file, offset);
                 offset = found.end();
                 return found;
@@ -40,9 +40,28 @@ final class Scanner {
         return null;
     }
 
-    /** Or else a later place to search from. */
+    private boolean readFrame() throws ClosedChannelException {
+        try {
+            int length = Frames.lengthAt(channel, file, offset);
+            return length >= 0 && Frames.read(channel, file, offset, length, frame.clear());
+        } catch (ClosedChannelException e) {
+            throw e;
+        } catch (IOException badBlock) {
+            return false;
+        }
+    }
+
+    /** Or else a later place to search from. It reads a block at a time, so that a bad one costs no other. */
     private long nextSalt(long from) throws IOException {
-        Frames.fill(searched.clear(), channel, from);
+        // The salt may begin in one block and end in the next.
+        long until = (from + Long.BYTES - 1) / Blocks.BYTES * Blocks.BYTES + Blocks.BYTES;
+        try {
+            Frames.fill(searched.clear().limit((int) (until - from)), channel, from);
+        } catch (ClosedChannelException e) {
+            throw e;
+        } catch (IOException badBlock) {
+            return from / Blocks.BYTES * Blocks.BYTES + Blocks.BYTES;
+        }
         int at = 0;
         while (at + Long.BYTES <= searched.position() && searched.getLong(at) != file.salt()) {
             at++;

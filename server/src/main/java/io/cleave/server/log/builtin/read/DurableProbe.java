@@ -1,9 +1,12 @@
 package io.cleave.server.log.builtin.read;
 
+import io.cleave.core.Futures;
+import io.cleave.server.log.builtin.wire.BookieAnswer;
 import io.cleave.server.log.builtin.wire.Bookies;
 import io.cleave.server.log.builtin.wire.EntryIds;
 import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.Ledger;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,5 +34,30 @@ public final class DurableProbe {
         CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
                 .whenComplete((all, failure) -> durable.complete(0L));
         return durable;
+    }
+
+    /** As {@link #of}, but it leaves out only what was in flight with the newest entry, and fails if too few bookies answer. */
+    public static CompletableFuture<Long> closely(Chain chain, Bookies bookies) {
+        if (chain.state() == Chain.State.CLOSED) {
+            return CompletableFuture.completedFuture(chain.end());
+        }
+        return Futures.all(chain.openLedgers(), ledger -> closely(ledger, bookies))
+                .thenApply(each -> each.stream().reduce(0L, Math::max));
+    }
+
+    private static CompletableFuture<Long> closely(Ledger open, Bookies bookies) {
+        return Futures.all(open.nodes(), node -> bookies.read(node, open.id(), EntryIds.LAST))
+                .thenCompose(answers -> {
+                    long silent = answers.stream()
+                            .filter(answer -> answer.kind() == BookieAnswer.Kind.SILENT)
+                            .count();
+                    return silent >= Ledger.quorum(answers.size())
+                            ? CompletableFuture.failedFuture(new IOException(
+                                    "too few of nodes " + open.nodes() + " answer for ledger " + open.id()))
+                            : CompletableFuture.completedFuture(answers.stream()
+                                    .filter(BookieAnswer::has)
+                                    .map(answer -> answer.stamp().durable())
+                                    .reduce(open.first(), Math::max));
+                });
     }
 }

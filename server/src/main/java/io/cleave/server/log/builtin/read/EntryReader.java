@@ -1,5 +1,6 @@
 package io.cleave.server.log.builtin.read;
 
+import io.cleave.core.lifecycle.Losses;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.ReclaimedEntryException;
@@ -183,12 +184,21 @@ public final class EntryReader {
     /** Only the chain can say that an entry has expired. That no bookie has it proves nothing. */
     private void beginRound(Read read) {
         long entry = EntryIds.entryOf(read.key.id());
-        if (entry < chains.borrowed().newest(read.key.logId()).firstKept()) {
+        Chain chain = chains.borrowed().newest(read.key.logId());
+        if (entry < chain.firstKept()) {
             finish(read).completeExceptionally(new Expired(read.key.logId(), entry));
+        } else if (chain.state() == Chain.State.CLOSED && entry >= chain.end() && mayHaveLostItsEnd(read.key.logId())) {
+            finish(read).completeExceptionally(new LostEntryException(read.key.logId(), entry));
         } else {
             findSources(read);
             askNext(read);
         }
+    }
+
+    /** A topic that had moved on before the loss may then lead to entries beyond the end, which no chain will ever list. */
+    private boolean mayHaveLostItsEnd(long logId) {
+        Incarnation writer = Incarnation.ofLog(logId);
+        return chains.isOfEarlierEpoch(writer.joinedAt()) || Losses.acceptedDuring(writer, bookies.table()) > 0;
     }
 
     private void findSources(Read read) {
@@ -283,7 +293,7 @@ public final class EntryReader {
         } else if (answer.kind() != BookieAnswer.Kind.SILENT && isLost(read, source)) {
             giveUp(read, source, new LostEntryException(read.key.logId(), EntryIds.entryOf(read.key.id())));
         } else if (answer.kind() != BookieAnswer.Kind.SILENT && seemsReclaimed(read, source)) {
-            giveUp(read, source, new ReclaimedEntryException(read.key.logId(), EntryIds.entryOf(read.key.id())));
+            giveUp(read, source, reclaimed(read.key, source));
         } else if (whole && answer.kind() == BookieAnswer.Kind.SILENT && waited > GIVEN_UP_NANOS) {
             timedOut(read);
         } else {
@@ -321,6 +331,22 @@ public final class EntryReader {
                 && ledgerThatAllLack(read, source)
                         .filter(ledger -> ledger.copies().stream().noneMatch(copy -> copy.isReplaced(bookies.table())))
                         .isPresent();
+    }
+
+    /** An acceptance from before the restore says nothing about what the restore has cost. */
+    private RuntimeException reclaimed(Key key, Source source) {
+        long entry = EntryIds.entryOf(key.id());
+        List<Integer> nodes = chains.remembered(key.logId()).ledger(source.ledgerId()).stream()
+                .flatMap(ledger -> ledger.nodes().stream())
+                .sorted()
+                .toList();
+        boolean isAccepted = !nodes.isEmpty()
+                && nodes.stream()
+                        .map(bookies.table()::member)
+                        .allMatch(member -> member != null && !chains.isOfEarlierEpoch(member.lossAcceptedAt()));
+        return isAccepted
+                ? new LostEntryException(key.logId(), entry)
+                : new ReclaimedEntryException(key.logId(), entry, nodes);
     }
 
     private Optional<Ledger> ledgerThatAllLack(Read read, Source source) {

@@ -1,5 +1,6 @@
 package io.cleave.server.log.builtin.write;
 
+import com.google.common.collect.Lists;
 import io.cleave.core.Invariant;
 import io.cleave.core.log.Logs;
 import io.cleave.core.metrics.LatencyTotal;
@@ -65,6 +66,7 @@ public final class LogWriter implements Logs.Writer {
     private long probeAt = Long.MIN_VALUE;
     private long checksAsked;
     private long checksDone;
+    private long checkpointAskedPast;
     private boolean checking;
     private volatile List<Integer> laggingNodes = List.of();
     private volatile long replayFrom;
@@ -240,11 +242,30 @@ public final class LogWriter implements Logs.Writer {
         if (current != null) {
             requests.follow(current.quorum().ledger(), replayFrom, tables.get().retention());
         }
+        checkpointPastMissingDisks();
         policy.setLedgersInChain(chains.remembered(logId).ledgers().size());
         Optional<RollPolicy.Roll> roll = current == null
                 ? policy.first(tables.get())
                 : policy.next(tables.get(), current.quorum(), current.bytes(), now - current.startedAt(), now);
         roll.ifPresent(this::join);
+    }
+
+    /** If the disks that are away never return, an heir must still be able to make sense of the entries that are on others. */
+    private void checkpointPastMissingDisks() {
+        Table table = tables.get();
+        List<Ledger> ledgers = chains.remembered(logId).ledgers();
+        for (Ledger ledger : Lists.reverse(ledgers)) {
+            if (ledger.isOpen()) {
+                continue;
+            }
+            if (ledger.end() <= Math.max(replayFrom, checkpointAskedPast)) {
+                return;
+            }
+            if (!ledger.hasWholeCopyInReach(table)) {
+                checkpointAskedPast = ledger.end();
+                listener.checkpointWanted(Long.MAX_VALUE);
+            }
+        }
     }
 
     /** In place of any tick that is due. */

@@ -1,0 +1,77 @@
+package io.cleave.core.node.recovery;
+
+import io.cleave.core.item.ItemMap;
+import io.cleave.core.log.EntryHeader;
+import io.cleave.core.log.RecordPosition;
+import io.cleave.core.ring.HashRange;
+import io.cleave.core.ring.RingItem;
+import io.cleave.core.topic.LostAppends;
+import io.cleave.core.topic.Topic;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link Replay} can no longer be sure of, once it has passed over lost entries. */
+final class ReplayGaps {
+    /** Those that may have missed changes. An item that is written whole afterwards is another object. */
+    private final Set<RingItem> outdated = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    private final Set<Long> stagesBegunSince = new HashSet<>();
+    private long entries;
+    private long lastEntry = -1;
+
+    void add(long entry, ItemMap held, Collection<ItemMap> stages) {
+        if (entry != lastEntry + 1) {
+            // The lost entries may have adopted them. If they didn't, no heir looks for those ranges here.
+            stages.forEach(stage -> stage.scan(HashRange.ALL, 0, (item, stamp) -> {
+                held.put(item, stamp);
+                return true;
+            }));
+            List<RingItem> undecided = new ArrayList<>();
+            held.scan(HashRange.ALL, 0, (item, stamp) -> {
+                (item.openTransactions().isEmpty() ? outdated : undecided).add(item);
+                return true;
+            });
+            // Nobody can say any more whether their records count.
+            undecided.forEach(item -> held.remove(item.hash()));
+        }
+        stagesBegunSince.clear();
+        lastEntry = entry;
+        entries++;
+    }
+
+    boolean isEmpty() {
+        return entries == 0;
+    }
+
+    /** See {@link LostAppends#skipTo}. */
+    Topic skipTo(Topic topic, long offset, long logId) {
+        Topic skipped = LostAppends.skipTo(topic, offset, new RecordPosition(logId, lastEntry, EntryHeader.BYTES));
+        outdated.add(skipped);
+        return skipped;
+    }
+
+    boolean isOutdated(@Nullable RingItem item) {
+        return entries > 0 && outdated.contains(item);
+    }
+
+    void stageBegins(long partition) {
+        if (entries > 0) {
+            stagesBegunSince.add(partition);
+        }
+    }
+
+    boolean isWholeStage(long partition) {
+        return entries == 0 || stagesBegunSince.contains(partition);
+    }
+
+    @Override
+    public String toString() {
+        return entries + " entries that are lost, the last of them entry " + lastEntry;
+    }
+}

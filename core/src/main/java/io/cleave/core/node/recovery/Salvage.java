@@ -1,0 +1,68 @@
+package io.cleave.core.node.recovery;
+
+import io.cleave.core.Futures;
+import io.cleave.core.bytes.ByteReader;
+import io.cleave.core.log.EntryHeader;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Replays a closed log that has lost some of the entries since its last checkpoint. It goes back to the last checkpoint that is
+ * whole, if there is one, and applies every entry that is left from there on.
+ */
+final class Salvage {
+    private final Replay replay;
+    private final LogScan scan;
+    private final long end;
+    private long start;
+    /** A whole checkpoint is still to be found before this entry. */
+    private long searchBefore;
+
+    Salvage(Replayer replayer, Replay replay, long end) {
+        this.replay = replay;
+        this.end = end;
+        scan = new LogScan(replayer.logs(), replay.logId(), replayer.background());
+        start = end;
+        searchBefore = end;
+    }
+
+    CompletableFuture<Replay> run() {
+        return scan.logs()
+                .firstKept(replay.logId())
+                .thenCompose(first ->
+                        Futures.repeatWhile(() -> searchBefore > first, () -> goBack(first), scan.background()))
+                .thenCompose(found -> applyWhatIsLeft())
+                .thenApply(applied -> replay)
+                .whenComplete((whole, failure) -> {
+                    if (failure != null) {
+                        replay.clear();
+                    }
+                });
+    }
+
+    private CompletableFuture<Void> goBack(long firstKept) {
+        long before = searchBefore;
+        long[] lastLeft = {-1};
+        searchBefore = 0;
+        return scan.backwards(firstKept, before, (entry, bytes) -> {
+                    replay.countStep();
+                    if (bytes.isPresent()) {
+                        lastLeft[0] = entry;
+                        start = EntryHeader.read(new ByteReader(bytes.get())).replayFrom();
+                    }
+                    return bytes.isEmpty();
+                })
+                .thenCompose(found -> scan.forwards(start, lastLeft[0], (entry, bytes) -> {
+                    replay.countStep();
+                    searchBefore = bytes.isEmpty() ? entry : 0;
+                    return bytes.isPresent();
+                }));
+    }
+
+    private CompletableFuture<Void> applyWhatIsLeft() {
+        replay.clear();
+        return scan.forwards(Math.min(start, end - 1), end, (entry, bytes) -> {
+            bytes.ifPresentOrElse(left -> replay.apply(entry, left), () -> replay.passOver(entry));
+            return true;
+        });
+    }
+}
