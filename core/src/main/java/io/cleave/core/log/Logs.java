@@ -2,6 +2,7 @@ package io.cleave.core.log;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -29,6 +30,11 @@ public interface Logs extends LogReader, LogEnds {
     /** As {@link #firstKept}, but it knows of every drop that landed before this call, and fails if it can't find out. */
     default CompletableFuture<Long> firstKeptAfresh(long logId) {
         return firstKept(logId);
+    }
+
+    /** Every log's id, with a number of entries that leaves out none that was durable a moment ago. It is for searches after a loss. */
+    default CompletableFuture<Map<Long, Long>> durableEnds() {
+        return CompletableFuture.completedFuture(Map.of());
     }
 
     /** What this node's expiry is waiting for a round to release. It doesn't block. */

@@ -34,15 +34,17 @@ public final class RemainsCollector {
     private NavigableMap<Long, Remains.Piece> run = new TreeMap<>();
 
     private boolean isInLife;
-private long runStamp;
-private long earliestStamp = Long.MAX_VALUE;
+    private long runStamp;
+    private long earliestStamp = Long.MAX_VALUE;
 
     public RemainsCollector(long hash, long life) {
         records = new ArchiveRecords(hash, life);
     }
 
     /** A copy in the log of the node that held it. */
-    public void held(Topic copy, long stamp) { if (copy.life == records.life()) { earliestStamp = Math.min(earliestStamp, stamp);
+    public void held(Topic copy, long stamp) {
+        if (copy.life == records.life()) {
+            earliestStamp = Math.min(earliestStamp, stamp);
             run.values().forEach(piece -> put(indexed, piece));
         }
         run = new TreeMap<>();
@@ -54,13 +56,14 @@ private long earliestStamp = Long.MAX_VALUE;
         entriesAreMissing();
         isInLife = copy.life == records.life();
         earliestStamp = isInLife ? Math.min(earliestStamp, stamp) : earliestStamp;
-List<Pointer> edge = Pointer.readAll(new ByteReader(copy.index.copyOfPointers()));
+        List<Pointer> edge = Pointer.readAll(new ByteReader(copy.index.copyOfPointers()));
         if (isInLife && !edge.isEmpty()) {
             endsOfStagedCopies.add(edge.get(edge.size() - 1).position());
         }
     }
 
-    public void batch(AppendRecord header, RecordPosition position, long stamp) { runStamp = stamp;
+    public void batch(AppendRecord header, RecordPosition position, long stamp) {
+        runStamp = stamp;
         put(
                 isInLife ? indexed : run,
                 new Remains.Piece(header.offset(), header.offset() + header.records(), 0, position));

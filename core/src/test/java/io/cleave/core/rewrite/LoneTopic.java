@@ -1,8 +1,5 @@
 package io.cleave.core.rewrite;
 
-import io.cleave.core.table.Table;
-import io.cleave.core.log.Remains;
-import io.cleave.core.node.recovery.RemainsSearch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.archive.Archive;
@@ -11,10 +8,13 @@ import io.cleave.core.log.LogReader;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.log.RecordPosition;
+import io.cleave.core.log.Remains;
 import io.cleave.core.log.WholeEntries;
+import io.cleave.core.node.recovery.RemainsSearch;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Table;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.BatchFormat;
 import io.cleave.core.topic.StoredBatch;
@@ -47,7 +47,7 @@ final class LoneTopic implements RewriteSite, WholeEntries {
     final Set<Long> writtenOff = new TreeSet<>();
 
     private final BatchFormat format;
-private Remains remains = Remains.NONE;
+    private Remains remains = Remains.NONE;
     final OwnLog log = ListWriter.log(LOG, entries);
     private final Queue<Runnable> tasks = new ArrayDeque<>();
 
@@ -90,16 +90,22 @@ private Remains remains = Remains.NONE;
     }
 
     /** Until this is called, a search finds nothing. */
-void search() {
-  RemainsSearch search = new RemainsSearch(this, () -> CompletableFuture.completedFuture(Map.of(LOG, (long) entries.size())), () -> Table.UNSEEDED, Runnable::run);
-  var unused = search.remainsOf(topic.hash(), topic.ref().life());
-  remains = search.remainsOf(topic.hash(), topic.ref().life()).join();
-}
+    void search() {
+        RemainsSearch search = new RemainsSearch(
+                this,
+                () -> CompletableFuture.completedFuture(Map.of(LOG, (long) entries.size())),
+                () -> Table.UNSEEDED,
+                Runnable::run);
+        var unused = search.remainsOf(topic.hash(), topic.ref().life());
+        remains = search.remainsOf(topic.hash(), topic.ref().life()).join();
+    }
 
-@Override
-public CompletableFuture<Remains> remainsOf(long hash, long life) { return CompletableFuture.completedFuture(remains); }
+    @Override
+    public CompletableFuture<Remains> remainsOf(long hash, long life) {
+        return CompletableFuture.completedFuture(remains);
+    }
 
-/** The offsets of the records that a reader gets on its way to the end. */
+    /** The offsets of the records that a reader gets on its way to the end. */
     static List<Integer> read(TopicView view, LogReader logs) {
         List<Integer> found = new ArrayList<>();
         for (long next = view.deletedBefore(); next < view.end(); ) {

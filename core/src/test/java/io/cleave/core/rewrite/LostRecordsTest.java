@@ -1,6 +1,5 @@
 package io.cleave.core.rewrite;
 
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** What a rewrite does about records that it can't read. Until the first rewrite, each offset is also its entry. */
@@ -64,7 +64,7 @@ class LostRecordsTest {
     @Test
     void aLostBlockCostsOnlyItsOwnRecords() {
         lone.rewrite(0, null);
-expireWhatWasAppended();
+        expireWhatWasAppended();
         lone.unreadable.put(RECORDS + 1L, new LostEntryException(LoneTopic.LOG, RECORDS + 1));
 
         lone.rewrite(0, null);
@@ -76,7 +76,7 @@ expireWhatWasAppended();
     @Test
     void whatWasReclaimedAfterABackupIsWrittenOffThoughTheTopicHasBeenSecuredAgain() {
         lone.rewrite(0, null);
-expireWhatWasAppended();
+        expireWhatWasAppended();
         lone.unreadable.put(RECORDS + 1L, new ReclaimedEntryException(LoneTopic.LOG, RECORDS + 1, List.of(1)));
 
         lone.rewrite(0, null);
@@ -109,49 +109,53 @@ expireWhatWasAppended();
                 .isEqualTo(IntStream.range(21, RECORDS).boxed().toList());
     }
 
-@Test
-void aLostBlockCostsNothingWhileItsBatchesAreStillWhereTheyWereAppended() {
-  lone.rewrite(0, null);
-  lose(RECORDS + 1);
+    @Test
+    void aLostBlockCostsNothingWhileItsBatchesAreStillWhereTheyWereAppended() {
+        lone.rewrite(0, null);
+        lose(RECORDS + 1);
 
-  lone.rewrite(0, null);
+        lone.rewrite(0, null);
 
-  assertThat(lone.writtenOff).isEmpty();
-  assertThat(LoneTopic.read(lone.topic.view(), lone)).hasSize(RECORDS);
-}
+        assertThat(lone.writtenOff).isEmpty();
+        assertThat(LoneTopic.read(lone.topic.view(), lone)).hasSize(RECORDS);
+    }
 
-@Test
-void aSearchFindsTheBlocksOfLostDirectoriesAndOfALostCatalogue() {
-  lone.rewrite(0, null);
-  expireWhatWasAppended();
-  lose(RECORDS + 1);
-  lose(RECORDS + 2);
-  lose(lone.entries.size() - 1);
-  lone.search();
+    @Test
+    void aSearchFindsTheBlocksOfLostDirectoriesAndOfALostCatalogue() {
+        lone.rewrite(0, null);
+        expireWhatWasAppended();
+        lose(RECORDS + 1);
+        lose(RECORDS + 2);
+        lose(lone.entries.size() - 1);
+        lone.search();
 
-  lone.rewrite(0, null);
+        lone.rewrite(0, null);
 
-  assertThat(lone.writtenOff).containsExactly(2L, 3L);
-  assertThat(LoneTopic.read(lone.topic.view(), lone)).hasSize(RECORDS - 2);
-}
+        assertThat(lone.writtenOff).containsExactly(2L, 3L);
+        assertThat(LoneTopic.read(lone.topic.view(), lone)).hasSize(RECORDS - 2);
+    }
 
-@Test
-void aSearchTakesNoBatchThatMayBeOfAnEarlierLife() {
-  lose(31);
-  lone.search();
+    @Test
+    void aSearchTakesNoBatchThatMayBeOfAnEarlierLife() {
+        lose(31);
+        lone.search();
 
-  assertThat(lone.remainsOf(lone.topic.hash(), 77).join().indexed()).isEmpty();
-}
+        assertThat(lone.remainsOf(lone.topic.hash(), 77).join().indexed()).isEmpty();
+    }
 
-@Test
-void aCompactedTopicsOperatorIsToldOfItsLastLoss() {
-  lone.topic.configure(new TopicSettings(1, Map.of(TopicSetting.CLEANUP_POLICY, 1L)));
-  List.of(4, 5, 35).forEach(this::lose);
+    @Test
+    void aCompactedTopicsOperatorIsToldOfItsLastLoss() {
+        lone.topic.configure(new TopicSettings(1, Map.of(TopicSetting.CLEANUP_POLICY, 1L)));
+        List.of(4, 5, 35).forEach(this::lose);
 
-  assertThatThrownBy(() -> lone.rewrite(0, null)).hasMessageContainingAll("offsets 4 to 35", "before 36");
-}
+        assertThatThrownBy(() -> lone.rewrite(0, null)).hasMessageContainingAll("offsets 4 to 35", "before 36");
+    }
 
-private void lose(long entry) { lone.unreadable.put(entry, new LostEntryException(LoneTopic.LOG, entry)); }
+    private void lose(long entry) {
+        lone.unreadable.put(entry, new LostEntryException(LoneTopic.LOG, entry));
+    }
 
-private void expireWhatWasAppended() { LongStream.range(0, RECORDS).forEach(entry -> lone.unreadable.put(entry, new Expired(LoneTopic.LOG, entry))); }
+    private void expireWhatWasAppended() {
+        LongStream.range(0, RECORDS).forEach(entry -> lone.unreadable.put(entry, new Expired(LoneTopic.LOG, entry)));
+    }
 }

@@ -36,7 +36,7 @@ final class FakeExpiry {
     private ExpiryWish wish = ExpiryWish.NONE;
     private int releases;
     private boolean isUneven;
-private boolean isPaused;
+    private boolean isPaused;
     private final Map<Long, Long> lags = new HashMap<>();
 
     FakeExpiry(World world, LongUnaryOperator durable, LongUnaryOperator replayFrom) {
@@ -72,9 +72,11 @@ private boolean isPaused;
         isUneven = true;
     }
 
-    void setPaused(boolean paused) { isPaused = paused; }
+    void setPaused(boolean paused) {
+        isPaused = paused;
+    }
 
-void spare(long logId) {
+    void spare(long logId) {
         lags.put(logId, Long.MAX_VALUE / 2);
     }
 

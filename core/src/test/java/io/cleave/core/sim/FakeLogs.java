@@ -1,8 +1,5 @@
 package io.cleave.core.sim;
 
-import io.cleave.core.node.recovery.RemainsSearch;
-import io.cleave.core.log.SoundEntries;
-import io.cleave.core.log.Remains;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.log.EntryHeader;
 import io.cleave.core.log.Expired;
@@ -11,6 +8,9 @@ import io.cleave.core.log.KnownStarts;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.Logs;
 import io.cleave.core.log.RecordKind;
+import io.cleave.core.log.Remains;
+import io.cleave.core.log.SoundEntries;
+import io.cleave.core.node.recovery.RemainsSearch;
 import io.cleave.core.node.state.Transfer;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.LogCut;
@@ -55,7 +55,7 @@ final class FakeLogs implements LogLayer {
 
     final FakeExpiry expiry;
 
-final FakeLosses losses = new FakeLosses();
+    final FakeLosses losses = new FakeLosses();
 
     /** The share of reads of records that take longer than a few short rounds of expiry. */
     double stalledReads;
@@ -97,12 +97,12 @@ final FakeLosses losses = new FakeLosses();
     }
 
     Map<Long, Long> durableEnds() {
-  Map<Long, Long> ends = new TreeMap<>();
-  logs.forEach((logId, log) -> ends.put(logId, (long) log.durable));
-  return ends;
-}
+        Map<Long, Long> ends = new TreeMap<>();
+        logs.forEach((logId, log) -> ends.put(logId, (long) log.durable));
+        return ends;
+    }
 
-/** An older store lacks the ledgers that began since, so each log may end anywhere from its earlier length on. */
+    /** An older store lacks the ledgers that began since, so each log may end anywhere from its earlier length on. */
     void loseLedgersSince(Map<Long, Integer> lengths) {
         new TreeMap<>(logs).forEach((logId, log) -> {
             int earlier = lengths.getOrDefault(logId, 0);
@@ -150,7 +150,7 @@ final FakeLosses losses = new FakeLosses();
         // By log: the earliest start that any length told to this life, before the close, could have led it to.
         Map<Long, Long> earlyStarts = new HashMap<>();
         return new Logs() {
-private final RemainsSearch search = new RemainsSearch(this, () -> remotely(host, life, FakeLogs.this::durableEnds), host::table, life);
+            private final RemainsSearch search = new RemainsSearch(this, this::durableEnds, host::table, life);
 
             @Override
             public Writer open(long logId, Listener listener) {
@@ -202,18 +202,29 @@ private final RemainsSearch search = new RemainsSearch(this, () -> remotely(host
             }
 
             private CompletableFuture<byte[]> unlessGone(long logId, long entry, byte[] bytes) {
-  return unlessExpired(logId, entry, bytes).thenCompose(kept -> losses.unlessLost(logId, entry, kept, host.table()));
-}
+                return unlessExpired(logId, entry, bytes)
+                        .thenCompose(kept -> losses.unlessLost(logId, entry, kept, host.table()));
+            }
 
-@Override
-public CompletableFuture<Remains> remainsOf(long hash, long topicsLife) { return search.remainsOf(hash, topicsLife); }
+            @Override
+            public CompletableFuture<Remains> remainsOf(long hash, long topicsLife) {
+                return search.remainsOf(hash, topicsLife);
+            }
 
-@Override
-public CompletableFuture<SoundEntries> soundEntries(long logId) {
-  return remotely(host, life, () -> new SoundEntries(Math.max(expiry.firstKept(logId), losses.endIn(logId)), Long.MAX_VALUE));
-}
+            @Override
+            public CompletableFuture<SoundEntries> soundEntries(long logId) {
+                return remotely(
+                        host,
+                        life,
+                        () -> new SoundEntries(Math.max(expiry.firstKept(logId), losses.endIn(logId)), Long.MAX_VALUE));
+            }
 
-@Override
+            @Override
+            public CompletableFuture<Map<Long, Long>> durableEnds() {
+                return remotely(host, life, FakeLogs.this::durableEnds);
+            }
+
+            @Override
             public ExpiryWish expiryWish() {
                 return expiry.wish();
             }
@@ -222,10 +233,11 @@ public CompletableFuture<SoundEntries> soundEntries(long logId) {
             public CompletableFuture<byte[]> readEntry(long logId, long entry) {
                 byte[] bytes = durableEntry(logId, entry);
                 log(logId).entriesRead++;
-if (!losses.isEmpty()) {
- // Heirs and searches then read whatever is left.
- return remotely(host, life, () -> unlessGone(logId, entry, bytes.clone())).thenCompose(read -> read);
-}
+                if (!losses.isEmpty()) {
+                    // Heirs and searches then read whatever is left.
+                    return remotely(host, life, () -> unlessGone(logId, entry, bytes.clone()))
+                            .thenCompose(read -> read);
+                }
                 if (entry < log(logId).replayFrom && leadsUpToALostTransfer(logId, entry)) {
                     return remotely(host, life, bytes::clone);
                 }

@@ -1,25 +1,29 @@
 package io.cleave.core.sim;
 
-import java.util.Objects;
-import java.util.ArrayList;
-import io.cleave.core.coordinator.request.OperatorRequest;
-import java.util.stream.LongStream;
-import java.time.Duration;
-import io.cleave.core.table.Incarnation;
-import java.util.Map;
-import java.io.IOException;
-import io.cleave.core.lifecycle.Losses;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import io.cleave.core.table.Table;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
+
+import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.lifecycle.Losses;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Table;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 /** Disks are lost and given up, twice, among splits, reclaiming and the ordinary faults. {@link SurvivingTopic} checks. */
 class LossSimulationTest {
     @Test
     void anAcceptedLossCostsOnlyTheRecordsThatLayInLostEntries() throws IOException {
-        Seeds.runAll(100, "mvn -pl core test -Dtest=LossSimulationTest", (seed, trace) -> new Story(new World(seed, trace)).play());
+        Seeds.runAll(
+                100,
+                "mvn -pl core test -Dtest=LossSimulationTest",
+                (seed, trace) -> new Story(new World(seed, trace)).play());
     }
 
     private static final class Story {
@@ -28,22 +32,34 @@ class LossSimulationTest {
         private final FakeLogs logs;
         private final List<SurvivingTopic> topics = new ArrayList<>();
 
+        private Map<Long, Long> afterCreation = Map.of();
+
         Story(World world) {
             this.world = world;
             ClusterShape shape = ClusterShape.draw(world);
-            cluster = new Cluster(world, shape.withLimits(shape.limits().withRewrites(KeptSimulationTest.tinyLimits(world))));
+            cluster = new Cluster(
+                    world, shape.withLimits(shape.limits().withRewrites(KeptSimulationTest.tinyLimits(world))));
             logs = cluster.fakeLogs();
         }
 
         void play() {
             awaitRest();
             boolean reclaims = world.chance(0.6);
-            if (reclaims) { logs.expiry.start(cluster, Duration.ofMillis(world.between(1000, 8000))); }
-            List<SurvivingTopic.Kind> kinds = List.of(SurvivingTopic.Kind.LONG_LIVED, SurvivingTopic.Kind.COMPACTED, reclaims ? SurvivingTopic.Kind.LONG_LIVED : SurvivingTopic.Kind.ORDINARY);
-            for (int i = 0; i < 3; i++) { topics.add(new SurvivingTopic(cluster, "surviving/" + i + "/" + world.random.nextInt(1000), world.any(kinds))); }
+            if (reclaims) {
+                logs.expiry.start(cluster, Duration.ofMillis(world.between(1000, 8000)));
+            }
+            List<SurvivingTopic.Kind> kinds = List.of(
+                    SurvivingTopic.Kind.LONG_LIVED,
+                    SurvivingTopic.Kind.COMPACTED,
+                    reclaims ? SurvivingTopic.Kind.LONG_LIVED : SurvivingTopic.Kind.ORDINARY);
+            for (int i = 0; i < 3; i++) {
+                topics.add(new SurvivingTopic(
+                        cluster, "surviving/" + i + "/" + world.random.nextInt(1000), world.any(kinds)));
+            }
+            afterCreation = logs.durableEnds();
             for (int loss = 0; loss < 2; loss++) {
                 moveAndKill();
-                loseDisks();
+                loseDisks(reclaims);
                 topics.forEach(topic -> topic.setWriting(false));
                 topics.forEach(SurvivingTopic::awaitWhole);
                 topics.forEach(topic -> topic.setWriting(true));
@@ -55,12 +71,18 @@ class LossSimulationTest {
             topics.forEach(topic -> topic.setWriting(false));
             cluster.restartEverything();
             int releases = logs.expiry.releases();
-            cluster.await("rounds finish again", () -> !reclaims || logs.expiry.releases() > releases + 1, 10 * Cluster.RECOVERY_BOUND);
+            cluster.await(
+                    "rounds finish again",
+                    () -> !reclaims || logs.expiry.releases() > releases + 1,
+                    10 * Cluster.RECOVERY_BOUND);
             topics.forEach(SurvivingTopic::awaitWhole);
         }
 
         private void moveAndKill() {
-            Operator operator = new Operator(cluster, topics.stream().map(topic -> topic.ref.topic()).toList(), world.between(300 * MS, 2 * SECOND));
+            Operator operator = new Operator(
+                    cluster,
+                    topics.stream().map(topic -> topic.ref.topic()).toList(),
+                    world.between(300 * MS, 2 * SECOND));
             world.runFor(world.between(SECOND, 8 * SECOND));
             cluster.nemesis.strike(Nemesis.Fault.KILL, world.any(topics).owner(), SECOND);
             world.runFor(world.between(SECOND, 4 * SECOND));
@@ -69,15 +91,16 @@ class LossSimulationTest {
         }
 
         /**
-         * A topic's name and life are only in its whole copies, so the story leaves a checkpoint before each gap, and nothing expires
+         * A topic's name and life are only in its whole copies, so the story leaves one of those in some log, and nothing expires
          * until the topics are mended.
          */
-        private void loseDisks() {
+        private void loseDisks(boolean reclaims) {
             NodeHost replaced = world.any(cluster.nodes);
             cluster.nemesis.strike(Nemesis.Fault.KILL, replaced, 100 * MS);
             awaitRest();
             logs.expiry.setPaused(true);
-            Map<Long, Long> atRest = logs.durableEnds();
+            Map<Long, Long> withACopy = reclaims ? logs.durableEnds() : afterCreation;
+
             world.runFor(world.between(4 * SECOND, 8 * SECOND));
 
             Table before = cluster.store.table();
@@ -86,29 +109,47 @@ class LossSimulationTest {
                 Incarnation writer = Incarnation.ofLog(logId);
                 boolean dies = before.isLive(writer) && cluster.hostOf(writer).equals(dying);
                 if (writer.joinedAt() < joinedAt(replaced) && (dies || world.chance(0.6))) {
-                    loseSome(logId, Math.max(logs.expiry.firstKept(logId), dies ? atRest.getOrDefault(logId, end) : 0), end);
+                    loseSome(
+                            logId,
+                            Math.max(logs.expiry.firstKept(logId), dies ? withACopy.getOrDefault(logId, 0L) : 0),
+                            end);
                 }
             });
-            if (dying != null) { cluster.nemesis.strike(Nemesis.Fault.KILL, dying, SECOND); }
+            if (dying != null) {
+                cluster.nemesis.strike(Nemesis.Fault.KILL, dying, SECOND);
+            }
             killAtFirstAcknowledgementAfter(before);
             while (Losses.firstSettingsVersion(cluster.store.table()) == Losses.firstSettingsVersion(before)) {
                 cluster.leader().request(new OperatorRequest.AcceptLoss(replaced.id(), "operator"), answer -> {});
                 world.runFor(100 * MS);
             }
-            cluster.await("every node has heard of the loss", () -> cluster.nodes.stream().allMatch(node -> node.isRunning() && Losses.firstSettingsVersion(node.table()) > Losses.firstSettingsVersion(before)), Cluster.RECOVERY_BOUND);
+            cluster.await(
+                    "every node has heard of the loss",
+                    () -> cluster.nodes.stream()
+                            .allMatch(node -> node.isRunning()
+                                    && Losses.firstSettingsVersion(node.table()) > Losses.firstSettingsVersion(before)),
+                    Cluster.RECOVERY_BOUND);
             awaitRest();
         }
 
         /** The entries lie after a checkpoint that began at {@code sparedFrom} or later. */
         private void loseSome(long logId, long sparedFrom, long end) {
-            long earliest = LongStream.range(sparedFrom, end).filter(entry -> logs.replayFromAt(logId, entry) >= sparedFrom).findFirst().orElse(end) + 1;
-            if (earliest >= end) { return; }
+            long earliest = LongStream.range(sparedFrom, end)
+                            .filter(entry -> logs.replayFromAt(logId, entry) >= sparedFrom)
+                            .findFirst()
+                            .orElse(end)
+                    + 1;
+            if (earliest >= end) {
+                return;
+            }
             long from = world.random.nextLong(earliest, end);
             long to = world.chance(0.3) ? end : Math.max(from + 1, end - world.between(1, end - from + 1));
-            world.trace(() -> "log %s loses its entries %d to %d of %d".formatted(Incarnation.ofLog(logId), from, to - 1, end));
+            world.trace(() ->
+                    "log %s loses its entries %d to %d of %d".formatted(Incarnation.ofLog(logId), from, to - 1, end));
             logs.losses.lose(logId, from, to, cluster.store.table());
-            LongStream.range(from, to).mapToObj(entry -> logs.instant().readEntry(logId, entry).join())
-                .forEach(entry -> topics.forEach(topic -> topic.excuseWhatLayIn(entry)));
+            LongStream.range(from, to)
+                    .mapToObj(entry -> logs.instant().readEntry(logId, entry).join())
+                    .forEach(entry -> topics.forEach(topic -> topic.excuseWhatLayIn(entry)));
         }
 
         private void killAtFirstAcknowledgementAfter(Table before) {
@@ -118,13 +159,19 @@ class LossSimulationTest {
                     watched.onAcknowledged = (later, itsTable) -> {};
                     Incarnation writer = node.incarnation().orElseThrow();
                     long last = Objects.requireNonNull(logs.durableEnds().get(writer.logId())) - 1;
-                    world.require(logs.replayFromAt(writer.logId(), last) >= logs.losses.endIn(writer.logId()), () -> node + " acknowledges a record, though its heir would need lost entries");
+                    world.require(
+                            logs.replayFromAt(writer.logId(), last) >= logs.losses.endIn(writer.logId()),
+                            () -> node + " acknowledges a record, though its heir would need lost entries");
                     world.after(0, () -> cluster.nemesis.strike(Nemesis.Fault.KILL, node, SECOND));
                 }
             };
         }
 
-        private long joinedAt(NodeHost node) { return Objects.requireNonNull(cluster.store.table().member(node.id())).incarnation().joinedAt(); }
+        private long joinedAt(NodeHost node) {
+            return Objects.requireNonNull(cluster.store.table().member(node.id()))
+                    .incarnation()
+                    .joinedAt();
+        }
 
         private void awaitRest() {
             world.runFor(2 * SECOND);

@@ -2,6 +2,7 @@ package io.cleave.server.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.ReclaimedEntryException;
 import io.cleave.server.log.builtin.read.EntryReader;
 import io.cleave.server.log.builtin.wire.Bookies;
@@ -77,5 +78,30 @@ class ReclaimedLedgerTest {
 
     private static void checkFails(CompletableFuture<?> read, Class<? extends Exception> cause) {
         assertThat(read).failsWithin(Duration.ofSeconds(60)).withThrowableThat().withCauseInstanceOf(cause);
+    }
+
+    @Test
+    void onlyAnAcceptanceAfterTheRestoreGivesItUp(@TempDir Path folder) throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = cluster.write(0).save(10);
+            cluster.newLogs().close(log.id).join();
+            for (int node = 0; node < 3; node++) {
+                cluster.bookie(node).bookie().delete(cluster.lastLedger(log).id());
+                cluster.members.rejoin(node);
+                cluster.members.acceptLoss(node);
+            }
+            long restoredAt = cluster.members.beginEpoch().table().version();
+
+            assertThat(read(cluster, log, restoredAt))
+                    .failsWithin(Duration.ofSeconds(60))
+                    .withThrowableThat()
+                    .withMessageContaining("'cleave node accept-loss 0 1 2'");
+
+            for (int node = 0; node < 3; node++) {
+                cluster.members.rejoin(node);
+                cluster.members.acceptLoss(node);
+            }
+            checkFails(read(cluster, log, restoredAt), LostEntryException.class);
+        }
     }
 }

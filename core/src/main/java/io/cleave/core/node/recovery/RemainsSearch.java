@@ -37,7 +37,7 @@ public final class RemainsSearch {
     private boolean isSearching;
     private String lastFailure = "";
 
-    /** @param ends gives every log's id, with a number of entries that leaves out none that was durable a moment ago */
+    /** @param ends as {@link io.cleave.core.log.Logs#durableEnds} */
     public RemainsSearch(
             LogReader logs,
             Supplier<CompletableFuture<Map<Long, Long>>> ends,

@@ -124,10 +124,26 @@ public final class Replay {
         limit.enforce(topics);
     }
 
-    /** In place of {@link #apply}, for an entry that is gone for good. */
-    void passOver(long entry) {
-        gaps.add(entry, topics, stages.values());
+    /**
+     * In place of {@link #apply}, for an entry that is gone for good.
+     *
+     * @param earlier the items that it may have adopted
+     */
+    void passOver(long entry, ItemMap earlier) {
+        if (gaps.isEmpty()) {
+            lastStamp = Math.max(lastStamp, earlier.newestStamp());
+            topics.raiseFormatLevel(earlier.formatLevel());
+        }
+        gaps.add(entry, topics, stages.values(), earlier);
         countStep();
+    }
+
+    long firstLostEntry() {
+        return gaps.firstEntry();
+    }
+
+    Stream<Transfer> transfers() {
+        return transfers.stream();
     }
 
     /** Shows progress, for work that applies no entry. */
@@ -213,9 +229,11 @@ public final class Replay {
             case STAGE_CURSOR -> cursors.put(record.varint(), CopyCursor.read(record));
             case ADOPT -> {
                 Adoption adoption = new Adoption(record.varint(), record.varint());
-                topics.paste(new HashRange(record.int64(), record.int64()), removeStage(adoption.partition()));
                 if (gaps.isWholeStage(adoption.partition())) {
+                    topics.paste(new HashRange(record.int64(), record.int64()), removeStage(adoption.partition()));
                     adoptions.add(adoption);
+                } else {
+                    ReplayGaps.putNewer(topics, removeStage(adoption.partition()));
                 }
             }
             case ADOPTED_EARLIER -> remindOf(new Adoption(record.varint(), record.varint()));
@@ -284,7 +302,9 @@ public final class Replay {
 
     /** For a hash that it covers, and whose item still exists. False only if the writer never had that. */
     boolean mayHaveHeld(long hash) {
-        return topics.item(hash) != null || transfers.size() >= TransferLog.MAX_KEPT || transfers.stream().anyMatch(transfer -> transfer.range().contains(hash));
+        return topics.item(hash) != null
+                || transfers.size() >= TransferLog.MAX_KEPT
+                || transfers.stream().anyMatch(transfer -> transfer.range().contains(hash));
     }
 
     /** Empty unless that adoption was made before the table began the epoch {@code tableEpoch}. */

@@ -254,7 +254,7 @@ public final class ReplayCache {
     private CompletableFuture<Replay> replayToTheEnd(Replay sofar, long end) {
         return replayer.advance(sofar, end)
                 .exceptionallyCompose(failure -> LostEntryException.caused(failure)
-                        ? new Salvage(replayer, sofar, end).run()
+                        ? new Salvage(replayer, sofar, end).runWithEarlierHolders(environment.logs())
                         : CompletableFuture.failedFuture(failure));
     }
 
@@ -263,9 +263,9 @@ public final class ReplayCache {
             environment
                     .events()
                     .accept(
-                            replay.next() == 0
-                                    ? "goes on without the topics in the log of " + writer
-                                            + ", since an operator has accepted the loss of all its entries"
+                            replay.topicCount() == 0
+                                    ? "goes on without the topics in the log of " + writer + ", which lacks "
+                                            + replay.describeGaps()
                                     : "goes on with what is left of the log of " + writer + ", without "
                                             + replay.describeGaps());
         }

@@ -23,15 +23,17 @@ final class ReplayGaps {
 
     private final Set<Long> stagesBegunSince = new HashSet<>();
     private long entries;
-    private long lastEntry = -1;
+    private long firstEntry = Long.MAX_VALUE;
+    private long lastEntry;
 
-    void add(long entry, ItemMap held, Collection<ItemMap> stages) {
-        if (entry != lastEntry + 1) {
+    void add(long entry, ItemMap held, Collection<ItemMap> stages, ItemMap earlier) {
+        if (entries == 0) {
+            firstEntry = entry;
+            putNewer(held, earlier);
+        }
+        if (entries == 0 || entry != lastEntry + 1) {
             // The lost entries may have adopted them. If they didn't, no heir looks for those ranges here.
-            stages.forEach(stage -> stage.scan(HashRange.ALL, 0, (item, stamp) -> {
-                held.put(item, stamp);
-                return true;
-            }));
+            stages.forEach(stage -> putNewer(held, stage));
             List<RingItem> undecided = new ArrayList<>();
             held.scan(HashRange.ALL, 0, (item, stamp) -> {
                 (item.openTransactions().isEmpty() ? outdated : undecided).add(item);
@@ -43,6 +45,23 @@ final class ReplayGaps {
         stagesBegunSince.clear();
         lastEntry = entry;
         entries++;
+    }
+
+    static void putNewer(ItemMap into, ItemMap others) {
+        others.scan(HashRange.ALL, 0, (item, stamp) -> {
+            putIfNewer(into, item, stamp);
+            return true;
+        });
+    }
+
+    static void putIfNewer(ItemMap into, RingItem item, long stamp) {
+        if (into.item(item.hash()) == null || into.stampOf(item.hash()) < stamp) {
+            into.put(item, stamp);
+        }
+    }
+
+    long firstEntry() {
+        return firstEntry;
     }
 
     boolean isEmpty() {

@@ -2,7 +2,9 @@ package io.cleave.core.node.recovery;
 
 import io.cleave.core.Futures;
 import io.cleave.core.bytes.ByteReader;
+import io.cleave.core.item.ItemMap;
 import io.cleave.core.log.EntryHeader;
+import io.cleave.core.log.Logs;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -10,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
  * whole, if there is one, and applies every entry that is left from there on.
  */
 final class Salvage {
+    private final Replayer replayer;
     private final Replay replay;
     private final LogScan scan;
     private final long end;
@@ -18,6 +21,7 @@ final class Salvage {
     private long searchBefore;
 
     Salvage(Replayer replayer, Replay replay, long end) {
+        this.replayer = replayer;
         this.replay = replay;
         this.end = end;
         scan = new LogScan(replayer.logs(), replay.logId(), replayer.background());
@@ -30,8 +34,13 @@ final class Salvage {
                 .firstKept(replay.logId())
                 .thenCompose(first ->
                         Futures.repeatWhile(() -> searchBefore > first, () -> goBack(first), scan.background()))
-                .thenCompose(found -> applyWhatIsLeft())
-                .thenApply(applied -> replay)
+                .thenCompose(found -> applyWhatIsLeft(new ItemMap()));
+    }
+
+    /** As {@link #run}, and with the items that the lost entries may have adopted. If it fails, the replay is empty. */
+    CompletableFuture<Replay> runWithEarlierHolders(Logs logs) {
+        return run().thenCompose(damaged -> new EarlierHolders(logs, replayer, damaged).find())
+                .thenCompose(this::applyWhatIsLeft)
                 .whenComplete((whole, failure) -> {
                     if (failure != null) {
                         replay.clear();
@@ -58,11 +67,12 @@ final class Salvage {
                 }));
     }
 
-    private CompletableFuture<Void> applyWhatIsLeft() {
+    private CompletableFuture<Replay> applyWhatIsLeft(ItemMap earlier) {
         replay.clear();
         return scan.forwards(Math.min(start, end - 1), end, (entry, bytes) -> {
-            bytes.ifPresentOrElse(left -> replay.apply(entry, left), () -> replay.passOver(entry));
-            return true;
-        });
+                    bytes.ifPresentOrElse(left -> replay.apply(entry, left), () -> replay.passOver(entry, earlier));
+                    return true;
+                })
+                .thenApply(applied -> replay);
     }
 }

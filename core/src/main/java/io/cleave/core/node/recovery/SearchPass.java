@@ -1,6 +1,5 @@
 package io.cleave.core.node.recovery;
 
-import io.cleave.core.ring.HashRange;
 import io.cleave.core.Futures;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.item.ItemCodec;
@@ -10,6 +9,7 @@ import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.log.RecordPosition;
 import io.cleave.core.log.Remains;
+import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.topic.AppendRecord;
 import io.cleave.core.topic.RemainsCollector;
@@ -18,13 +18,11 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -84,7 +82,13 @@ final class SearchPass {
     /** A log's last checkpoint has its topics and names the ranges that it gave away, so most logs of a large cluster needn't be read through. */
     private CompletableFuture<Boolean> mayHaveHeldAny(long logId, long end) {
         return new Replayer(logs, background)
-                .advance(new Replay(logId, lives.keySet().stream().map(hash -> new HashRange(hash, hash)).toList()), end)
+                .advance(
+                        new Replay(
+                                logId,
+                                lives.keySet().stream()
+                                        .map(hash -> new HashRange(hash, hash))
+                                        .toList()),
+                        end)
                 .thenApply(replay -> lives.keySet().stream().anyMatch(replay::mayHaveHeld))
                 .exceptionallyCompose(failure -> LostEntryException.isGoneForGood(failure)
                         ? CompletableFuture.completedFuture(true)
@@ -125,8 +129,13 @@ final class SearchPass {
     private void collectCopies(ByteReader items, boolean areStaged) {
         while (items.remaining() > 0) {
             ItemCodec.Stored copy = ItemCodec.read(items);
-RemainsCollector collector = collectors.get(copy.item().hash());
-if (collector != null && copy.item() instanceof Topic topic) { if (areStaged) { collector.staged(topic, copy.stamp()); } else { collector.held(topic, copy.stamp()); }
+            RemainsCollector collector = collectors.get(copy.item().hash());
+            if (collector != null && copy.item() instanceof Topic topic) {
+                if (areStaged) {
+                    collector.staged(topic, copy.stamp());
+                } else {
+                    collector.held(topic, copy.stamp());
+                }
             }
         }
     }

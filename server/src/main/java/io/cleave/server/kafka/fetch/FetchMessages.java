@@ -1,9 +1,8 @@
 package io.cleave.server.kafka.fetch;
 
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import io.cleave.server.kafka.common.Batches;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.server.kafka.common.Batches;
 import io.cleave.server.kafka.common.TopicIds;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import java.util.ArrayList;
@@ -21,6 +20,7 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 
 /** Partitions as Fetch requests and responses name them: by their topic's name, or from version 13 on by its id. */
 public final class FetchMessages {
@@ -125,8 +125,12 @@ public final class FetchMessages {
         return response.setResponses(List.copyOf(topics.values()));
     }
 
-/** Takes a lone batch without records out of an answer, if the client can't bear that. It gets the next record once there is one. */
-public static PartitionData bearableFor(KafkaRequest request, PartitionData answer) {
-  return answer.records() != null && answer.records().sizeInBytes() == Batches.RECORDS && request.client().failsAtBatchWithoutRecords() ? answer.setRecords(MemoryRecords.EMPTY) : answer;
-}
+    /** Takes a lone batch without records out of an answer, if the client can't bear that. It gets the next record once there is one. */
+    public static PartitionData bearableFor(KafkaRequest request, PartitionData answer) {
+        return answer.records() != null
+                        && answer.records().sizeInBytes() == Batches.RECORDS
+                        && request.client().failsAtBatchWithoutRecords()
+                ? answer.setRecords(MemoryRecords.EMPTY)
+                : answer;
+    }
 }

@@ -76,7 +76,8 @@ public final class BookKeeperLogs implements Logs, CoordinatorLogs {
         chains = new ChainStore(store);
         handles = new ReadHandles(reading);
         instance = new InstanceCheck(chains, writing, wrong -> onWrongCluster.accept(wrong));
-        reader = new ChainReader(chains, tables, handles, instance, Loop.on(readerThread), budget, budget.newAllocator());
+        reader = new ChainReader(
+                chains, tables, handles, instance, Loop.on(readerThread), budget, budget.newAllocator());
         closer = new LogCloser(chains, tables, this::recover);
         starts = new LogStarts(chains, Scheduler.SYSTEM);
         copyCounter = new CopyCounter(reading);

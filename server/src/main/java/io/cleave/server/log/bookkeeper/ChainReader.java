@@ -1,13 +1,12 @@
 package io.cleave.server.log.bookkeeper;
 
-import io.cleave.core.table.Member;
-import io.cleave.core.log.LostEntryException;
-import io.cleave.core.table.Table;
-import java.util.function.Supplier;
 import com.google.common.base.Throwables;
 import io.cleave.core.log.Expired;
+import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.ReclaimedEntryException;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Member;
+import io.cleave.core.table.Table;
 import io.cleave.server.log.bookkeeper.EntryCache.Key;
 import io.cleave.server.log.builtin.wire.LogResources;
 import io.cleave.server.log.chain.Chain;
@@ -28,6 +27,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.bookkeeper.client.api.LedgerEntries;
 import org.apache.bookkeeper.client.api.ReadHandle;
 
@@ -57,7 +57,7 @@ final class ChainReader {
     }
 
     private final ChainStore chains;
-private final Supplier<Table> tables;
+    private final Supplier<Table> tables;
     private final ReadHandles handles;
     private final InstanceCheck instance;
     private final Loop loop;
@@ -71,13 +71,15 @@ private final Supplier<Table> tables;
     private int inFlight;
 
     ChainReader(
-            ChainStore chains, Supplier<Table> tables, ReadHandles handles,
+            ChainStore chains,
+            Supplier<Table> tables,
+            ReadHandles handles,
             InstanceCheck instance,
             Loop loop,
             LogResources budget,
             ByteBufAllocator allocator) {
         this.instance = instance;
-this.tables = tables;
+        this.tables = tables;
         this.chains = chains;
         this.handles = handles;
         this.loop = loop;
@@ -221,7 +223,16 @@ this.tables = tables;
     private Exception reason(Key key, Throwable failure) {
         if (wasReclaimed(key, failure)) {
             // No node held it, so the operator's word for any of them counts.
-return tables.get().members().stream().allMatch(member -> chains.isOfEarlierEpoch(member.lossAcceptedAt())) ? new ReclaimedEntryException(key.logId(), key.entry(), tables.get().members().stream().filter(Member::live).map(Member::id).limit(1).toList()) : new LostEntryException(key.logId(), key.entry());
+            return tables.get().members().stream().allMatch(member -> chains.isOfEarlierEpoch(member.lossAcceptedAt()))
+                    ? new ReclaimedEntryException(
+                            key.logId(),
+                            key.entry(),
+                            tables.get().members().stream()
+                                    .filter(Member::live)
+                                    .map(Member::id)
+                                    .limit(1)
+                                    .toList())
+                    : new LostEntryException(key.logId(), key.entry());
         }
         return hasExpired(key)
                 ? new Expired(key.logId(), key.entry())

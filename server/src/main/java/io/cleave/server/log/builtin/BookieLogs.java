@@ -145,7 +145,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
         closer = new LogCloser(chains, tables, reading);
         everyChain = new WatchedChains(chains);
         census = new CopyCensus(everyChain, tables, scheduler::compute);
-        search = new RemainsSearch(this, this::endsOfAllLogs, tables, scheduler::compute);
+        search = new RemainsSearch(this, this::durableEnds, tables, scheduler::compute);
     }
 
     @Override
@@ -461,7 +461,8 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
         return writer != null && writer.logId() == logId ? writer.replayFrom() : 0;
     }
 
-    private CompletableFuture<Map<Long, Long>> endsOfAllLogs() {
+    @Override
+    public CompletableFuture<Map<Long, Long>> durableEnds() {
         return chains.logIds()
                 .thenCompose(logIds -> Futures.all(
                         logIds,

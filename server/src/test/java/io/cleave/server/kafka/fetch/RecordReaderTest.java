@@ -3,13 +3,22 @@ package io.cleave.server.kafka.fetch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.Clock;
+import io.cleave.core.archive.Archive;
+import io.cleave.core.archive.ArchiveRecords;
+import io.cleave.core.archive.Cleaned;
+import io.cleave.core.archive.Extent;
+import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.Logs;
 import io.cleave.core.log.OwnLog;
+import io.cleave.core.log.RecordKind;
 import io.cleave.core.node.warmup.MemoryLogs;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Topic;
+import io.cleave.server.kafka.common.Batches;
+import io.cleave.server.kafka.common.KafkaBatchFormat;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -21,6 +30,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 
 class RecordReaderTest implements Clock, Logs.Listener {
@@ -206,4 +218,41 @@ class RecordReaderTest implements Clock, Logs.Listener {
 
     @Override
     public void fenced() {}
+
+    @Test
+    void aBatchWithoutRecordsIsSentOnlyWhileNothingFollowsIt() {
+        Topic topic = Topic.created("t");
+        Append append = new Append(
+                "t",
+                topic.hash(),
+                Append.NO_PRODUCER,
+                0,
+                0,
+                1,
+                0,
+                MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1]))
+                        .buffer());
+        int recordBytes = append.batch().remaining();
+        topic.store(append, log, 0);
+        ByteWriter block = new ArchiveRecords(topic.hash(), topic.ref().life()).begin();
+        ArchiveRecords.addBatch(block, 0, 1, new KafkaBatchFormat().empty(0).batch());
+        log.raiseFormatLevel(FormatLevel.THIRD);
+        log.begin(RecordKind.BLOCK).raw(ByteBuffer.wrap(ArchiveRecords.finish(block)));
+        Extent root = new Extent(Extent.BLOCK, log.end(), 0, 1, 0, Batches.RECORDS);
+        topic.keepWith(new Archive(0, 1, recordBytes, Cleaned.NOTHING, root, Archive.needsOf(root, List.of())));
+        log.flushEntry();
+        SessionCursor cursor = new SessionCursor(session, PartitionRef.named("t"));
+        cursor.moveTo(0, 1);
+        PollResult alone = new PollResult(cursor, topic.view());
+        topic.store(append, log, 0);
+        log.flushEntry();
+        PollResult followed = new PollResult(cursor, topic.view());
+
+        read(List.of(alone), 1);
+        read(List.of(followed), 1);
+
+        assertThat(bytesOf(alone)).isEqualTo(Batches.RECORDS);
+        assertThat(bytesOf(followed)).isEqualTo(recordBytes);
+        assertThat(followed.nextOffset()).isEqualTo(2);
+    }
 }

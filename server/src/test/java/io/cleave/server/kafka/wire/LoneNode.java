@@ -10,19 +10,24 @@ import io.cleave.core.node.warmup.MemoryLogs;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.protocol.TopicOrder;
+import io.cleave.core.protocol.TopicResult;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Leader;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Table;
+import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.TopicStateResult;
+import io.cleave.core.topic.settings.SettingsEdit;
+import io.cleave.core.topic.settings.TopicSetting;
 import io.cleave.server.kafka.admin.AdminApis;
 import io.cleave.server.kafka.api.CoordinatorApis;
 import io.cleave.server.kafka.api.ListOffsetsApi;
@@ -31,6 +36,7 @@ import io.cleave.server.kafka.api.OwnerlessTopics;
 import io.cleave.server.kafka.api.RingWaits;
 import io.cleave.server.kafka.api.TopicListApi;
 import io.cleave.server.kafka.common.DestinationHints;
+import io.cleave.server.kafka.common.KafkaBatchFormat;
 import io.cleave.server.kafka.common.RingUpdates;
 import io.cleave.server.kafka.common.TopicDirectory;
 import io.cleave.server.kafka.fetch.FetchApi;
@@ -58,8 +64,10 @@ import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -114,7 +122,16 @@ final class LoneNode implements ConnectionHandler, Clock {
         node = new Node(
                 INFO,
                 NodeSettings.of(Duration.ZERO, Duration.ofHours(1)),
-                new NodeEnvironment(this::loopBack, logs, this, random, thread, thread, watches, line -> {}));
+                new NodeEnvironment(
+                        this::loopBack,
+                        logs,
+                        this,
+                        random,
+                        thread,
+                        thread,
+                        watches,
+                        line -> {},
+                        new KafkaBatchFormat()));
         node.tableChanged(TABLE);
         directory = new TopicDirectory(0, node, this::loopBack, () -> TABLE, thread);
         fetcher = new Fetcher(
@@ -155,6 +172,28 @@ final class LoneNode implements ConnectionHandler, Clock {
 
     void create(String topic, int partitions) {
         node.manage(List.of(TopicOrder.of(TopicAction.CREATE, PartitionRef.named(topic), partitions)), outcomes -> {});
+    }
+
+    /** From now on "t" is compacted whenever it has grown. Returns once that has had time. */
+    void compact() {
+        node.tableChanged(TABLE.apply(new Commit(
+                3,
+                2,
+                1,
+                3,
+                0,
+                "",
+                "",
+                List.of(new Change.RaiseFormatLevel(FormatLevel.THIRD), new Change.GateExpiry()))));
+        SettingsEdit edit =
+                new SettingsEdit(Map.of(TopicSetting.CLEANUP_POLICY, 1L, TopicSetting.SEGMENT_BYTES, 14L), Set.of());
+        List<TopicResult> results = new ArrayList<>();
+        for (int turn = 0; turn < 100; turn++) {
+            if (results.stream().noneMatch(result -> result.outcome() == Outcome.OK)) {
+                node.manage(List.of(TopicOrder.toConfigure(PartitionRef.named("t"), edit)), results::addAll);
+            }
+            pass(Duration.ofMillis(20));
+        }
     }
 
     long endOf(String topic) {

@@ -22,6 +22,7 @@ import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a lost connection, Sarama forms its batches anew. */
 class RebatchedRetryTest {
@@ -66,6 +67,31 @@ class RebatchedRetryTest {
         assertThat(stored()).containsExactly("a", "b");
     }
 
+    /** Each record's key is its first letter. */
+    @ParameterizedTest
+    @ValueSource(strings = {"c", "x"})
+    void aRetryIsSettledThoughCompactionHasThinnedOrRemovedItsBatch(String thirdKey) {
+        LoneNode node = calls.node();
+        send(7, 0, "a", "b", "c");
+        send(8, 0, "a2", "b2", thirdKey + "2");
+        node.compact();
+
+        assertThat(send(7, 0, "a").baseOffset()).isZero();
+        assertThat(send(7, 1, "b", "c").baseOffset()).isEqualTo(1);
+        assertThat(node.endOf("t")).isEqualTo(6);
+        assertThat(send(7, 1, "b", "c", "d", "e", "f", "g", "h").errorCode()).isZero();
+        assertThat(send(7, 8, "i").baseOffset()).isEqualTo(11);
+    }
+
+    @Test
+    void whatCompactionHasLeftOfABatchIsStillCompared() {
+        send(7, 0, "a", "b", "c");
+        send(8, 0, "a2");
+        calls.node().compact();
+
+        assertThat(send(7, 0, "a", "other").errorCode()).isNotIn(Errors.NONE.code(), Errors.REQUEST_TIMED_OUT.code());
+    }
+
     /** Sarama counts on from a batch's offset, and would report {@code DUPLICATE_SEQUENCE_NUMBER} as a success at offset 0. */
     @Test
     void noOffsetIsNamedIfAnotherProducersRecordLiesBetweenTheParts() {
@@ -102,7 +128,7 @@ class RebatchedRetryTest {
 
     private PartitionProduceResponse send(long producer, int sequence, String... values) {
         SimpleRecord[] records = Stream.of(values)
-                .map(value -> new SimpleRecord(clock++, Utils.utf8(value)))
+                .map(value -> new SimpleRecord(clock++, Utils.utf8(value.substring(0, 1)), Utils.utf8(value)))
                 .toArray(SimpleRecord[]::new);
         return calls.produce(
                 MemoryRecords.withIdempotentRecords(compression, producer, (short) 0, sequence, records),

@@ -1,0 +1,76 @@
+package io.cleave.server.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cleave.core.log.LostEntryException;
+import io.cleave.core.log.SoundEntries;
+import io.cleave.server.log.builtin.BookieLogs;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** All three disks of a ledger go, and are given up. */
+class GivenUpDisksTest {
+    private static final int ENTRIES = 10;
+
+    /** A topic that had moved to another node still leads there. */
+    @Test
+    void entriesBeyondTheEndOfALogThatWasCutShortAreLostAndNotAwaited(@TempDir Path folder) throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = cluster.write(0).save(ENTRIES);
+            log.abandon();
+            giveUpAllDisks(cluster);
+            BookieLogs logs = cluster.newLogs();
+            assertThat(logs.soundEntries(log.id)).failsWithin(Duration.ofSeconds(60));
+
+            assertThat(logs.close(log.id).join()).isZero();
+
+            assertThat(logs.soundEntries(log.id).join()).isEqualTo(new SoundEntries(0, 0));
+            assertThatThrownBy(() -> logs.readEntry(log.id, 1).join()).hasCauseInstanceOf(LostEntryException.class);
+        }
+    }
+
+    @Test
+    void anEndedLedgerIsSoundUntilItHasNoWholeCopy(@TempDir Path folder) throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = cluster.write(0).save(ENTRIES);
+            BookieLogs logs = cluster.newLogs();
+            logs.close(log.id).join();
+            assertThat(logs.soundEntries(log.id).join()).isEqualTo(new SoundEntries(0, ENTRIES));
+
+            giveUpAllDisks(cluster);
+
+            assertThat(logs.soundEntries(log.id).join()).isEqualTo(new SoundEntries(ENTRIES, ENTRIES));
+        }
+    }
+
+    @Test
+    void aWriterAsksForACheckpointAsSoonAsItsLastOneIsOutOfReach(@TempDir Path folder) throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = cluster.write(0).save(ENTRIES);
+            assertThat(log.checkpointWanted).isFalse();
+
+            cluster.chains
+                    .update(log.id, chain -> chain.withEach(ledger -> ledger.doubting(0)))
+                    .join();
+            cluster.addNodes(2);
+            for (int node = 1; node < 3; node++) {
+                cluster.stop(node);
+                cluster.members.evict(node);
+            }
+            log.save(1);
+
+            LogCluster.eventually().until(() -> log.checkpointWanted);
+        }
+    }
+
+    private static void giveUpAllDisks(LogCluster cluster) throws IOException {
+        for (int node = 0; node < 3; node++) {
+            cluster.restartEmpty(node);
+            cluster.members.acceptLoss(node);
+        }
+    }
+}
