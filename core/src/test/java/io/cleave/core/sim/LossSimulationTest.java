@@ -111,7 +111,9 @@ class LossSimulationTest {
                 if (writer.joinedAt() < joinedAt(replaced) && (dies || world.chance(0.6))) {
                     loseSome(
                             logId,
-                            Math.max(logs.expiry.firstKept(logId), dies ? withACopy.getOrDefault(logId, 0L) : 0),
+                            Math.max(
+                                    logs.expiry.firstKept(logId),
+                                    (dies ? withACopy : afterCreation).getOrDefault(logId, 0L)),
                             end);
                 }
             });
