@@ -37,6 +37,11 @@ public interface Logs extends LogReader, LogEnds {
         return CompletableFuture.completedFuture(Map.of());
     }
 
+    /** Of a log that this process has just closed: whether its last entries may have gone with disks that were given up. */
+    default boolean mayBeCutShort(long logId) {
+        return false;
+    }
+
     /** What this node's expiry is waiting for a round to release. It doesn't block. */
     default ExpiryWish expiryWish() {
         return ExpiryWish.NONE;

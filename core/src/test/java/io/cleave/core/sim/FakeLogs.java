@@ -44,6 +44,7 @@ final class FakeLogs implements LogLayer {
         long replayFrom;
         long entriesRead;
         boolean opened;
+        boolean cutShort;
         boolean closed;
 
         /** An heir may then go back beyond the last checkpoint, as far as retention allows. */
@@ -100,6 +101,16 @@ final class FakeLogs implements LogLayer {
         Map<Long, Long> ends = new TreeMap<>();
         logs.forEach((logId, log) -> ends.put(logId, (long) log.durable));
         return ends;
+    }
+
+    /** As when the only ledger of a dead writer's log was on disks that are given up. */
+    void loseWhole(Incarnation writer) {
+        Log log = log(writer.logId());
+        log.durable = 0;
+        log.replayFrom = 0;
+        log.closed = true;
+        log.cutShort = true;
+        losses.giveUpAtOnce(writer.logId());
     }
 
     /** An older store lacks the ledgers that began since, so each log may end anywhere from its earlier length on. */
@@ -225,6 +236,11 @@ final class FakeLogs implements LogLayer {
             }
 
             @Override
+            public boolean mayBeCutShort(long logId) {
+                return log(logId).cutShort;
+            }
+
+            @Override
             public ExpiryWish expiryWish() {
                 return expiry.wish();
             }
@@ -343,7 +359,7 @@ final class FakeLogs implements LogLayer {
     private byte[] durableEntry(long logId, long entry) {
         Log log = log(logId);
         world.require(
-                entry >= 0 && entry < log.durable,
+                entry >= 0 && entry < (log.cutShort ? log.entries.size() : log.durable),
                 () -> "entry %d of log %s was read, but isn't durable".formatted(entry, Incarnation.ofLog(logId)));
         return log.entries.get((int) entry);
     }

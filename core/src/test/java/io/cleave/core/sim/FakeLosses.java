@@ -18,6 +18,10 @@ final class FakeLosses {
         runs.add(new Run(logId, from, to, Losses.firstSettingsVersion(beforeAcceptance)));
     }
 
+    void giveUpAtOnce(long logId) {
+        runs.add(new Run(logId, 0, Long.MAX_VALUE, -1));
+    }
+
     boolean isEmpty() {
         return runs.isEmpty();
     }

@@ -26,6 +26,14 @@ class LossSimulationTest {
                 (seed, trace) -> new Story(new World(seed, trace)).play());
     }
 
+    @Test
+    void aLogThatIsLostWholeCostsNoRecordThatItsTopicsHadBefore() throws IOException {
+        Seeds.runAll(
+                20,
+                "mvn -pl core test -Dtest=LossSimulationTest",
+                (seed, trace) -> new Story(new World(seed, trace)).loseAnHeirsLog());
+    }
+
     private static final class Story {
         private final World world;
         private final Cluster cluster;
@@ -76,6 +84,25 @@ class LossSimulationTest {
                     () -> !reclaims || logs.expiry.releases() > releases + 1,
                     10 * Cluster.RECOVERY_BOUND);
             topics.forEach(SurvivingTopic::awaitWhole);
+        }
+
+        void loseAnHeirsLog() {
+            awaitRest();
+            SurvivingTopic topic = new SurvivingTopic(cluster, "inherited", SurvivingTopic.Kind.ORDINARY);
+            topics.add(topic);
+            moveAndKill();
+            topic.setWriting(false);
+            awaitRest();
+
+            Incarnation heir = topic.owner().incarnation().orElseThrow();
+            LongStream.range(0, Objects.requireNonNull(logs.durableEnds().get(heir.logId())))
+                    .forEach(entry -> topic.excuseWhatLayIn(
+                            logs.instant().readEntry(heir.logId(), entry).join()));
+            cluster.nemesis.strike(Nemesis.Fault.KILL, topic.owner(), SECOND);
+            logs.loseWhole(heir);
+
+            awaitRest();
+            topic.awaitWhole();
         }
 
         private void moveAndKill() {

@@ -32,7 +32,7 @@ final class EarlierHolders {
     private final List<Transfer> adoptions = new ArrayList<>();
     private final ItemMap found = new ItemMap();
 
-    /** @param damaged has passed over the lost entries */
+    /** @param damaged has been given all the entries that are left */
     EarlierHolders(Logs logs, Replayer replayer, Replay damaged) {
         this.logs = logs;
         this.replayer = replayer;

@@ -131,11 +131,18 @@ public final class Replay {
      */
     void passOver(long entry, ItemMap earlier) {
         if (gaps.isEmpty()) {
-            lastStamp = Math.max(lastStamp, earlier.newestStamp());
-            topics.raiseFormatLevel(earlier.formatLevel());
+            withEarlier(earlier);
         }
-        gaps.add(entry, topics, stages.values(), earlier);
+        gaps.add(entry, topics, stages.values());
         countStep();
+    }
+
+    /** Adds the items that lost entries may have adopted. */
+    Replay withEarlier(ItemMap earlier) {
+        lastStamp = Math.max(lastStamp, earlier.newestStamp());
+        topics.raiseFormatLevel(earlier.formatLevel());
+        ReplayGaps.putNewer(topics, earlier);
+        return this;
     }
 
     long firstLostEntry() {

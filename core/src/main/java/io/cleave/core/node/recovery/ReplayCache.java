@@ -1,6 +1,7 @@
 package io.cleave.core.node.recovery;
 
 import io.cleave.core.Futures;
+import io.cleave.core.log.Logs;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.ring.HashRange;
@@ -252,9 +253,13 @@ public final class ReplayCache {
     }
 
     private CompletableFuture<Replay> replayToTheEnd(Replay sofar, long end) {
+        Logs logs = environment.logs();
         return replayer.advance(sofar, end)
+                .thenCompose(whole -> logs.mayBeCutShort(whole.logId())
+                        ? new EarlierHolders(logs, replayer, whole).find().thenApply(whole::withEarlier)
+                        : CompletableFuture.completedFuture(whole))
                 .exceptionallyCompose(failure -> LostEntryException.caused(failure)
-                        ? new Salvage(replayer, sofar, end).runWithEarlierHolders(environment.logs())
+                        ? new Salvage(replayer, sofar, end).runWithEarlierHolders(logs)
                         : CompletableFuture.failedFuture(failure));
     }
 

@@ -26,10 +26,9 @@ final class ReplayGaps {
     private long firstEntry = Long.MAX_VALUE;
     private long lastEntry;
 
-    void add(long entry, ItemMap held, Collection<ItemMap> stages, ItemMap earlier) {
+    void add(long entry, ItemMap held, Collection<ItemMap> stages) {
         if (entries == 0) {
             firstEntry = entry;
-            putNewer(held, earlier);
         }
         if (entries == 0 || entry != lastEntry + 1) {
             // The lost entries may have adopted them. If they didn't, no heir looks for those ranges here.

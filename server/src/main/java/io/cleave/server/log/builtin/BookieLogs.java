@@ -235,6 +235,11 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     }
 
     @Override
+    public boolean mayBeCutShort(long logId) {
+        return new LogDamage(chains, tables, this).mayBeCutShort(logId);
+    }
+
+    @Override
     public KnownStarts knownStarts() {
         return starts.known();
     }

@@ -1,5 +1,6 @@
 package io.cleave.server.log.builtin;
 
+import io.cleave.core.lifecycle.Losses;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.SoundEntries;
@@ -32,6 +33,16 @@ record LogDamage(ChainStore chains, Supplier<Table> tables, LogReader logs) {
                             Math.max(writtenOffTo, reclaimedTo),
                             chain.state() == Chain.State.CLOSED ? chain.end() : Long.MAX_VALUE));
         });
+    }
+
+    /** A last ledger in which nothing was found has left the chain. */
+    boolean mayBeCutShort(long logId) {
+        Table table = tables.get();
+        Chain chain = chains.remembered(logId);
+        return Losses.acceptedDuring(Incarnation.ofLog(logId), table) > 0
+                && chain.ledger(chain.lastLedgerId())
+                        .map(last -> last.isWrittenOff(table))
+                        .orElse(true);
     }
 
     /** A history that a restore gave up has reclaimed each log from its front, so the first entry that is left ends the search. */
