@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -26,6 +27,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -162,9 +164,17 @@ public final class WriterWitness implements AutoCloseable {
         unsettled.remove(log.logId(), log);
     }
 
+    /**
+     * By this node's clock. The commit's age gives that however far the clocks are apart, and its date does if this clock has been
+     * set since. The earlier counts, which errs towards a report.
+     */
     private OptionalLong epochWentOnAtMs() throws InterruptedException, ExecutionException, TimeoutException {
-        return scheduler.await(chains.commit(store.trust().epochBeganAt() + 1)).stream()
-                .mapToLong(Commit::atMs)
-                .findFirst();
+        long first = store.trust().epochBeganAt() + 1;
+        Optional<Long> byDate = scheduler.await(chains.commit(first)).map(Commit::atMs);
+        Optional<Long> byAge =
+                scheduler.await(chains.millisSinceCommit(first)).map(age -> System.currentTimeMillis() - age);
+        return Stream.concat(byDate.stream(), byAge.stream())
+                .mapToLong(Long::longValue)
+                .min();
     }
 }

@@ -67,6 +67,27 @@ class GivenUpDisksTest {
         }
     }
 
+    @Test
+    void aDiskThatWasNotNamedIsWaitedFor(@TempDir Path folder) throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog closed = cluster.write(0).save(ENTRIES);
+            WrittenLog open = cluster.write(1).save(ENTRIES);
+            open.abandon();
+            cluster.newLogs().close(closed.id).join();
+            for (int node = 0; node < 3; node++) {
+                cluster.restartEmpty(node);
+            }
+            cluster.members.acceptLoss(0).acceptLoss(1);
+            BookieLogs logs = cluster.newLogs();
+
+            LogCluster.eventually()
+                    .untilAsserted(
+                            () -> assertThatThrownBy(() -> logs.close(open.id).join())
+                                    .hasMessageContaining("nodes [2] had before"));
+            assertThatThrownBy(() -> logs.readEntry(closed.id, 1).join()).hasMessageContaining("nodes [2] had before");
+        }
+    }
+
     private static void giveUpAllDisks(LogCluster cluster) throws IOException {
         for (int node = 0; node < 3; node++) {
             cluster.restartEmpty(node);

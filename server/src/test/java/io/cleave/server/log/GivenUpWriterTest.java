@@ -84,6 +84,18 @@ class GivenUpWriterTest {
         assertThat(witnesses.writerReports(tableOfANewEpoch())).isEmpty();
     }
 
+    @Test
+    void itReportsThoughItsClockIsFarBehindTheCoordinators(@TempDir Path folder) throws Exception {
+        cluster.storeFirstCommitOfEpoch(
+                System.currentTimeMillis() + Duration.ofMinutes(10).toMillis());
+        // The commit's age is known only to within the time that the store takes to answer.
+        eventually().until(() -> cluster.chains.millisSinceCommit(1).join().orElseThrow() > 3000);
+        LossWitnesses witnesses = new LossWitnesses(cluster, folder);
+        witnesses.writerNotes(log.save(1));
+
+        assertThat(witnesses.writerReports(tableOfANewEpoch())).hasSize(1);
+    }
+
     private Table tableOfANewEpoch() {
         return new Table(EpochChange.after(cluster.members.evict(0).table().snapshot(), TableMark.NONE, 0));
     }

@@ -177,6 +177,13 @@ public final class ChainStore {
         return get(layout.commit(version), (bytes, unused) -> Formats.COMMIT.decode(bytes));
     }
 
+    /** By the store's clock alone, which takes a write. Empty if the store doesn't keep that commit. */
+    public CompletableFuture<Optional<Long>> millisSinceCommit(long version) {
+        return timed(store.get(layout.commit(version)))
+                .thenCompose(commit ->
+                        touchClock(store).thenApply(now -> commit.map(data -> now - data.writtenAtMs())));
+    }
+
     /** A moment from the chain's last write on. */
     public CompletableFuture<StoreMoment> lastWriteOf(long logId) {
         return lastWriteOf(store, path(logId));

@@ -182,6 +182,15 @@ public record Ledger(
         });
     }
 
+    /** The nodes whose disks for it were replaced and not given up, and so may still come back. */
+    public List<Integer> awaitedDisks(Table table) {
+        return copies.stream()
+                .filter(copy -> copy.isReplaced(table) && !copy.isGivenUp(table))
+                .map(Copy::node)
+                .sorted()
+                .toList();
+    }
+
     public boolean vouchesFor(int node, long entry) {
         return copyOn(node).filter(copy -> entry < copy.whole()).isPresent();
     }

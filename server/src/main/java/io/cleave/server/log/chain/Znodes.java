@@ -12,7 +12,12 @@ import org.apache.zookeeper.Op;
  * seen. A future may never complete, and a write that fails or is never answered may still take effect.
  */
 public interface Znodes {
-    record Data(byte[] bytes, int version, long writeOrder) {}
+    /** @param writtenAtMs by the store's clock */
+    record Data(byte[] bytes, int version, long writeOrder, long writtenAtMs) {
+        public Data(byte[] bytes, int version, long writeOrder) {
+            this(bytes, version, writeOrder, 0);
+        }
+    }
 
     /**
      * @param isCurrent false once the node may have changed. It knows of every change that an answer to a later call could show

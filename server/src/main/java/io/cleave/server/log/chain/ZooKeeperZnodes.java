@@ -79,7 +79,9 @@ final class ZooKeeperZnodes implements Znodes {
                 watcher,
                 (code, path, context, bytes, stat) -> {
                     switch (Code.get(code)) {
-                        case OK -> found.complete(Optional.of(new Data(bytes, stat.getVersion(), stat.getMzxid())));
+                        case OK ->
+                            found.complete(
+                                    Optional.of(new Data(bytes, stat.getVersion(), stat.getMzxid(), stat.getMtime())));
                         case NONODE -> found.complete(Optional.empty());
                         default -> found.completeExceptionally(KeeperException.create(Code.get(code), path));
                     }

@@ -160,8 +160,10 @@ final class LedgerRecovery {
     }
 
     private RecoveryVerdict verdict(Collection<BookieAnswer> answers) {
-        return RecoveryVerdict.of(
-                nodes.size(), answers.stream().map(BookieAnswer::kind).toList());
+        List<BookieAnswer.Kind> kinds = answers.stream().map(BookieAnswer::kind).toList();
+        return ledger.isWrittenOff(bookies.table())
+                ? RecoveryVerdict.ofWrittenOff(nodes.size(), kinds)
+                : RecoveryVerdict.of(nodes.size(), kinds);
     }
 
     private boolean enoughStored(Collection<Boolean> stored) {

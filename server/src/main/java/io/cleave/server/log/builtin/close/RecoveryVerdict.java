@@ -49,4 +49,16 @@ enum RecoveryVerdict {
                 neverHad + mayHaveLost + replaced == ensembleSize && replaced < Ledger.quorum(ensembleSize);
         return tooFewLeftForQuorum || nobodyHasIt ? ABSENT : UNDECIDED;
     }
+
+    /**
+     * For a ledger that has had a disk given up. That was its one bad disk, so any other that was replaced may hold an entry's last
+     * copy, and only an operator may give it up too.
+     */
+    static RecoveryVerdict ofWrittenOff(int ensembleSize, Collection<BookieAnswer.Kind> answers) {
+        return of(
+                ensembleSize,
+                answers.stream()
+                        .filter(answer -> answer != BookieAnswer.Kind.REPLACED)
+                        .toList());
+    }
 }

@@ -321,7 +321,8 @@ public final class EntryReader {
             read.lacking.add(source);
         }
         return ledgerThatAllLack(read, source)
-                .filter(ledger -> ledger.isWrittenOff(bookies.table()))
+                .filter(ledger -> ledger.isWrittenOff(bookies.table())
+                        && ledger.awaitedDisks(bookies.table()).isEmpty())
                 .isPresent();
     }
 
@@ -462,6 +463,16 @@ public final class EntryReader {
                         Incarnation.ofLog(key.logId()),
                         nodes.isEmpty()
                                 ? "the store is away or knows of no such entry"
-                                : "no good copy came from nodes " + nodes));
+                                : "no good copy came from nodes " + nodes + adviceFor(key)));
+    }
+
+    private String adviceFor(Key key) {
+        List<Integer> awaited = chains.borrowed().newest(key.logId()).holding(EntryIds.entryOf(key.id())).stream()
+                .flatMap(ledger -> ledger.awaitedDisks(bookies.table()).stream())
+                .toList();
+        return awaited.isEmpty()
+                ? ""
+                : ". Put back the disks that nodes %s had before, or give them up with 'cleave node accept-loss'"
+                        .formatted(awaited);
     }
 }
