@@ -1,5 +1,7 @@
 package io.cleave.server.loss;
 
+import com.google.common.hash.Hashing;
+import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.rollback.Acknowledged;
@@ -24,7 +26,7 @@ class LossFilesTest {
         assertThat(file.read("ours")).isEmpty();
         file.write("ours", List.of(FIRST, SECOND));
         assertThat(file.read("ours")).containsExactly(FIRST, SECOND);
-        assertThat(folder.resolve("acknowledged")).content().matches("[0-9a-f]{8} ours 7,1000,0,123 8,5,1,456\n");
+        assertThat(folder.resolve("acknowledged")).content().matches("[0-9a-f]{8} ours 7,1000,0,123,4 8,5,1,456,9\n");
 
         file.write("ours", List.of(SECOND));
 
@@ -33,6 +35,14 @@ class LossFilesTest {
     }
 
     @Test
+void anEarlierBuildsNoteIsReadWithoutATableVersion() throws IOException {
+  String body = "ours 7,1000,0,123";
+  Files.writeString(folder.resolve("acknowledged"), Hashing.crc32c().hashString(body, StandardCharsets.ISO_8859_1) + " " + body + "\n");
+
+  assertThat(new AcknowledgedFile(folder).read("ours")).containsExactly(new Acknowledged(7, 1000, 0, 123, 0));
+}
+
+@Test
     void aDamagedNoteCountsAsMissing() throws IOException {
         AcknowledgedFile file = new AcknowledgedFile(folder);
         file.write("ours", List.of(FIRST));
