@@ -20,6 +20,13 @@ class WriteLimiterTest {
     }
 
     @Test
+    void changesToTopicsWaitForTheirOwnWritesAndHoldUpNoGroup() {
+        assertThat(limiter.chargeTopics(WriteLimiter.TOPICS_BURST_BYTES + 2 * RATE, 0))
+                .isEqualTo(SECOND);
+        assertThat(limiter.chargeGroups(RATE, 0)).isZero();
+    }
+
+    @Test
     void whatGroupsWriteIsReported() {
         assertThat(limiter.chargeGroups(3 * RATE, 0)).isZero();
 
