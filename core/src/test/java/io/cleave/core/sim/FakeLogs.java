@@ -35,24 +35,6 @@ import java.util.function.Supplier;
  * checks the callers' side of the contract.
  */
 final class FakeLogs implements LogLayer {
-    private static final long RETRY = 50 * World.MS;
-    private static final int MAX_ENTRY_BYTES = (4 << 20) - 4096;
-
-    /** A real writer keeps these in direct memory, and its process ends when that is used up. */
-    private static final int MAX_BYTES_NOT_DURABLE = 64 << 20;
-
-    private static final class Log {
-        final List<byte[]> entries = new ArrayList<>();
-        int durable;
-        long replayFrom;
-        long entriesRead;
-        boolean opened;
-        boolean cutShort;
-        boolean closed;
-
-        /** An heir may then go back beyond the last checkpoint, as far as retention allows. */
-        boolean predatesALoss;
-    }
 
     /** These are only what a test has put in. */
     final Map<Host, KnownStarts> knownStarts = new HashMap<>();
@@ -67,12 +49,12 @@ final class FakeLogs implements LogLayer {
     /** By nodes, which read single records only for their kept topics and feeds. */
     long recordsRead;
 
-    private final World world;
+    final World world;
     private final List<Runnable> whenFull = new ArrayList<>();
-    private final SimulatedNetwork wire;
+    final SimulatedNetwork wire;
     private final Supplier<Table> committed;
-    private final Map<Long, Log> logs = new HashMap<>();
-    private Consumer<Host> onAppend = writer -> {};
+    private final Map<Long, FakeLog> logs = new HashMap<>();
+    Consumer<Host> onAppend = writer -> {};
     private boolean historyGivenUp;
 
     FakeLogs(World world, SimulatedNetwork wire, Supplier<Table> committed) {
@@ -108,7 +90,7 @@ final class FakeLogs implements LogLayer {
 
     /** As when the only ledger of a dead writer's log was on disks that are given up. */
     void loseWhole(Incarnation writer) {
-        Log log = log(writer.logId());
+        FakeLog log = log(writer.logId());
         log.durable = 0;
         log.replayFrom = 0;
         log.closed = true;
@@ -168,11 +150,11 @@ final class FakeLogs implements LogLayer {
 
             @Override
             public Writer open(long logId, Listener listener) {
-                Log log = log(logId);
+                FakeLog log = log(logId);
                 world.require(!log.opened, () -> "log " + Incarnation.ofLog(logId) + " was opened twice");
                 log.opened = true;
                 whenFull.add(() -> life.execute(() -> listener.full(true)));
-                return new LogWriter(host, logId, listener);
+                return new FakeLogWriter(FakeLogs.this, host, logId, listener);
             }
 
             @Override
@@ -355,12 +337,12 @@ final class FakeLogs implements LogLayer {
                 : CompletableFuture.completedFuture(bytes);
     }
 
-    private Log log(long logId) {
-        return logs.computeIfAbsent(logId, id -> new Log());
+    FakeLog log(long logId) {
+        return logs.computeIfAbsent(logId, id -> new FakeLog());
     }
 
     private byte[] durableEntry(long logId, long entry) {
-        Log log = log(logId);
+        FakeLog log = log(logId);
         world.require(
                 entry >= 0 && entry < (log.cutShort ? log.entries.size() : log.durable),
                 () -> "entry %d of log %s was read, but isn't durable".formatted(entry, Incarnation.ofLog(logId)));
@@ -369,7 +351,7 @@ final class FakeLogs implements LogLayer {
 
     /** Whether a replay up to a transfer of an earlier epoch needs this entry. */
     private boolean leadsUpToALostTransfer(long logId, long entry) {
-        Log log = log(logId);
+        FakeLog log = log(logId);
         for (long later = entry + 1;
                 log.predatesALoss && later < log.durable && replayFromAt(logId, later - 1) <= entry;
                 later++) {
@@ -408,7 +390,7 @@ final class FakeLogs implements LogLayer {
                         || (writer.joinedAt() <= committed.get().version()
                                 && !committed.get().isLive(writer)),
                 () -> closer + " closed the log of " + writer + ", which isn't evicted");
-        Log log = log(logId);
+        FakeLog log = log(logId);
         if (!log.closed) {
             log.closed = true;
             log.durable = world.random.nextInt(log.durable, log.entries.size() + 1);
@@ -436,113 +418,5 @@ final class FakeLogs implements LogLayer {
 
     private boolean fails() {
         return world.chance(wire.background().failing() / 8);
-    }
-
-    private final class LogWriter implements Logs.Writer {
-        private final List<Long> bytesThrough = new ArrayList<>(List.of(0L));
-        private final Host host;
-        private final Executor life;
-        private final long logId;
-        private final Log log;
-        private final Logs.Listener listener;
-        private int appended;
-        private int reported;
-        private long checksAsked;
-        private boolean stopped;
-
-        LogWriter(Host host, long logId, Logs.Listener listener) {
-            this.host = host;
-            this.life = host.thisLife();
-            this.logId = logId;
-            this.log = log(logId);
-            this.listener = listener;
-        }
-
-        @Override
-        public boolean canCheckOpen() {
-            return true;
-        }
-
-        @Override
-        public void checkOpen() {
-            check(++checksAsked);
-        }
-
-        /** As with an entry, the log may be closed while a good answer is on its way. */
-        private void check(long checks) {
-            world.after(wire.latency(), () -> {
-                if (stopped) {
-                    return;
-                }
-                if (wire.reaches(host.address(), SimulatedNetwork.LOGS)
-                        && wire.reaches(SimulatedNetwork.LOGS, host.address())) {
-                    Runnable answer = log.closed ? listener::fenced : () -> listener.checked(checks);
-                    world.after(wire.latency(), () -> life.execute(answer));
-                } else {
-                    world.after(RETRY, () -> life.execute(() -> check(checks)));
-                }
-            });
-        }
-
-        @Override
-        public void append(ByteBuffer entry) {
-            byte[] bytes = new byte[entry.remaining()];
-            world.require(
-                    bytes.length <= MAX_ENTRY_BYTES, () -> host + " wrote an entry of " + bytes.length + " bytes");
-            entry.duplicate().get(bytes);
-            if (!log.closed) {
-                log.entries.add(bytes);
-                expiry.appended(logId);
-            }
-            int count = ++appended;
-            bytesThrough.add(bytesThrough.get(count - 1) + bytes.length);
-            long notDurable = bytesThrough.get(count) - bytesThrough.get(reported);
-            world.require(
-                    notDurable <= MAX_BYTES_NOT_DURABLE,
-                    () -> host + " has piled up " + notDurable + " bytes for its log");
-            world.trace(() ->
-                    "log %s gets entry %d, of %d bytes".formatted(Incarnation.ofLog(logId), count - 1, bytes.length));
-            world.after(wire.latency(), () -> store(count));
-            onAppend.accept(host);
-        }
-
-        @Override
-        public void checkpointed(long replayFrom) {
-            long promised = replayFromAt(logId, reported - 1);
-            world.require(replayFrom <= promised, () -> host + " let go of entries that an heir may replay");
-            log.replayFrom = replayFrom;
-        }
-
-        @Override
-        public void abandon() {
-            stopped = true;
-        }
-
-        private void store(int count) {
-            boolean arrives = wire.reaches(host.address(), SimulatedNetwork.LOGS);
-            if (arrives && !log.closed) {
-                log.durable = Math.max(log.durable, count);
-            }
-            if (arrives && wire.reaches(SimulatedNetwork.LOGS, host.address())) {
-                world.after(wire.latency(), () -> life.execute(() -> report(count)));
-            } else if (count == appended && !stopped) {
-                world.after(RETRY, () -> life.execute(() -> store(count)));
-            }
-        }
-
-        private void report(int count) {
-            if (stopped || count <= reported) {
-                return;
-            }
-            if (count <= log.durable) {
-                reported = count;
-                world.trace(() -> "log " + Incarnation.ofLog(logId) + " hears that " + count + " entries are durable");
-                listener.durable(count);
-            } else {
-                stopped = true;
-                world.trace(() -> "log " + Incarnation.ofLog(logId) + " hears that it is fenced");
-                listener.fenced();
-            }
-        }
     }
 }

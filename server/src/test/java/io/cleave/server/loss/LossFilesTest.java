@@ -1,11 +1,11 @@
 package io.cleave.server.loss;
 
-import com.google.common.hash.Hashing;
-import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hashing;
 import io.cleave.core.rollback.Acknowledged;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -35,14 +35,16 @@ class LossFilesTest {
     }
 
     @Test
-void anEarlierBuildsNoteIsReadWithoutATableVersion() throws IOException {
-  String body = "ours 7,1000,0,123";
-  Files.writeString(folder.resolve("acknowledged"), Hashing.crc32c().hashString(body, StandardCharsets.ISO_8859_1) + " " + body + "\n");
+    void anEarlierBuildsNoteIsReadWithoutATableVersion() throws IOException {
+        String body = "ours 7,1000,0,123";
+        Files.writeString(
+                folder.resolve("acknowledged"),
+                Hashing.crc32c().hashString(body, StandardCharsets.ISO_8859_1) + " " + body + "\n");
 
-  assertThat(new AcknowledgedFile(folder).read("ours")).containsExactly(new Acknowledged(7, 1000, 0, 123, 0));
-}
+        assertThat(new AcknowledgedFile(folder).read("ours")).containsExactly(new Acknowledged(7, 1000, 0, 123, 0));
+    }
 
-@Test
+    @Test
     void aDamagedNoteCountsAsMissing() throws IOException {
         AcknowledgedFile file = new AcknowledgedFile(folder);
         file.write("ours", List.of(FIRST));
