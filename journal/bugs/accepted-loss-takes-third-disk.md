@@ -10,4 +10,5 @@ Found by independent testing. One node had joined without its volume. The loss o
 
 **The cost.** An operator who has lost all three must also name the node that joined by itself.
 
-**The test.** `GivenUpDisksTest.aDiskThatWasNotNamed…`.
+**The test.** `GivenUpDisksTest.aDiskThatWasNotNamed…`. In the log's simulation, 11 of about 5,000 seeds then waited for good, because its operator named only the nodes that were waiting to join.
+It now also names one that the status asks for, if it has accepted a loss before and no entry is only on that disk.

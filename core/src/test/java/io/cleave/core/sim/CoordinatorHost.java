@@ -50,6 +50,11 @@ public final class CoordinatorHost extends FollowingHost {
         return isRunning() && coordinator != null;
     }
 
+    /** What the status would say that it waits for. */
+    public List<String> waitingFor() {
+        return isLeading() ? overview().waitingFor() : List.of();
+    }
+
     Overview overview() {
         return Objects.requireNonNull(coordinator).overview();
     }

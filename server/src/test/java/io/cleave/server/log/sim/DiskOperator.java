@@ -14,6 +14,8 @@ import io.cleave.server.log.chain.Ledger;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Helps a node that waits because the disks of several machines were replaced at once, which the cluster can't heal by
@@ -21,6 +23,7 @@ import java.util.function.BooleanSupplier;
  */
 final class DiskOperator {
     private static final long REACTION_TIME = 10 * SECOND;
+    private static final Pattern AWAITED_DISK = Pattern.compile("waiting for the disks that nodes \\[(\\d+)");
 
     private final RealLogs logs;
     private final Cluster cluster;
@@ -39,17 +42,33 @@ final class DiskOperator {
     /** Runs on a timer of the world's, because a poll doesn't come round while a background task is blocked. */
     void start() {
         world.after(REACTION_TIME, () -> {
-            if (!stopped) {
-                if (mayHelp.getAsBoolean()) {
-                    logs.machines().stream().filter(this::waits).findFirst().ifPresent(this::help);
-                }
-                start();
+            if (mayHelp.getAsBoolean()) {
+                logs.machines().stream()
+                        .filter(machine -> !stopped && waits(machine))
+                        .findFirst()
+                        .ifPresentOrElse(this::help, this::giveUpAwaitedDisk);
             }
+            start();
         });
     }
 
+    /** From now on it only finishes an acceptance that it has begun. */
     void stop() {
         stopped = true;
+    }
+
+    /** A node may have joined by itself before the others' loss was accepted. It is named only if the status asks for that. */
+    private void giveUpAwaitedDisk() {
+        Matcher awaited =
+                AWAITED_DISK.matcher(String.join("; ", cluster.leader().waitingFor()));
+        boolean hasAcceptedAny =
+                cluster.store.table().members().stream().anyMatch(member -> member.lossAcceptedAt() > 0);
+        if (hasAcceptedAny && awaited.find() && isEverythingOnAttachedDisks()) {
+            cluster.leader()
+                    .request(
+                            new OperatorRequest.AcceptLoss(Integer.parseInt(awaited.group(1)), "operator"),
+                            answer -> {});
+        }
     }
 
     private boolean waits(Machine machine) {
