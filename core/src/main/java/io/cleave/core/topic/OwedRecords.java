@@ -52,11 +52,6 @@ public final class OwedRecords {
         thinnedTo = archive.cleaned().thinnedTo();
     }
 
-    /** Whether a read that has failed in this way will never succeed. */
-    public static boolean isFinal(Throwable failure) {
-        return Expired.caused(failure) || LostEntryException.costsRecords(failure);
-    }
-
     /** On the node's thread. */
     public boolean isCurrent() {
         return Objects.equals(topic.archive(), archiveAsFound);
@@ -97,8 +92,9 @@ public final class OwedRecords {
 
     private static <T> CompletableFuture<T> ifGone(
             CompletableFuture<T> read, Function<Throwable, CompletableFuture<T>> instead) {
-        return read.exceptionallyCompose(
-                failure -> isFinal(failure) ? instead.apply(failure) : CompletableFuture.failedFuture(failure));
+        return read.exceptionallyCompose(failure -> LostEntryException.isGoneForGood(failure)
+                ? instead.apply(failure)
+                : CompletableFuture.failedFuture(failure));
     }
 
     private final class Read {
@@ -161,7 +157,7 @@ public final class OwedRecords {
         private CompletableFuture<Long> endOfGapInLogs(Throwable failure) {
             return ifGone(
                     Expired.caused(failure) ? logged.start(logs) : CompletableFuture.failedFuture(failure),
-                    loss -> kept.endOfLoss(logs, offset, OwedRecords::isFinal));
+                    loss -> kept.endOfLoss(logs, offset, LostEntryException::isGoneForGood));
         }
 
         private CompletableFuture<Reading> fromBlocks(Extent root, int bytes) {

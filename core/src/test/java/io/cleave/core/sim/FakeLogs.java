@@ -1,15 +1,16 @@
 package io.cleave.core.sim;
 
 import io.cleave.core.bytes.ByteReader;
-import io.cleave.core.lifecycle.Losses;
 import io.cleave.core.log.EntryHeader;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.ExpiryWish;
 import io.cleave.core.log.KnownStarts;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.Logs;
-import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.RecordKind;
+import io.cleave.core.log.Remains;
+import io.cleave.core.log.SoundEntries;
+import io.cleave.core.node.recovery.RemainsSearch;
 import io.cleave.core.node.recovery.Replay;
 import io.cleave.core.node.state.Transfer;
 import io.cleave.core.ring.HashRanges;
@@ -39,31 +40,13 @@ import java.util.function.Supplier;
  * checks the callers' side of the contract.
  */
 final class FakeLogs implements LogLayer {
-    private static final long RETRY = 50 * World.MS;
-    private static final int MAX_ENTRY_BYTES = (4 << 20) - 4096;
-
-    /** A real writer keeps these in direct memory, and its process ends when that is used up. */
-    private static final int MAX_BYTES_NOT_DURABLE = 64 << 20;
-
-    private static final class Log {
-        final List<byte[]> entries = new ArrayList<>();
-        int durable;
-        long replayFrom;
-        long entriesRead;
-        boolean opened;
-        boolean closed;
-
-        /** Its disks are gone. A process is told so once its table has an accepted loss. */
-        boolean isLost;
-
-        /** An heir may then go back beyond the last checkpoint, as far as retention allows. */
-        boolean predatesALoss;
-    }
 
     /** These are only what a test has put in. */
     final Map<Host, KnownStarts> knownStarts = new HashMap<>();
 
     final FakeExpiry expiry;
+
+    final FakeLosses losses = new FakeLosses();
 
     /** The share of reads of records that take longer than a few short rounds of expiry. */
     double stalledReads;
@@ -71,12 +54,12 @@ final class FakeLogs implements LogLayer {
     /** By nodes, which read single records only for their kept topics and feeds. */
     long recordsRead;
 
-    private final World world;
+    final World world;
     private final List<Consumer<Boolean>> whenFull = new ArrayList<>();
-    private final SimulatedNetwork wire;
+    final SimulatedNetwork wire;
     private final Supplier<Table> committed;
-    private final Map<Long, Log> logs = new HashMap<>();
-    private Consumer<Host> onAppend = writer -> {};
+    private final Map<Long, FakeLog> logs = new HashMap<>();
+    Consumer<Host> onAppend = writer -> {};
     private boolean historyGivenUp;
 
     FakeLogs(World world, SimulatedNetwork wire, Supplier<Table> committed) {
@@ -102,6 +85,22 @@ final class FakeLogs implements LogLayer {
         Map<Long, Integer> lengths = new HashMap<>();
         logs.forEach((logId, log) -> lengths.put(logId, log.entries.size()));
         return lengths;
+    }
+
+    Map<Long, Long> durableEnds() {
+        Map<Long, Long> ends = new TreeMap<>();
+        logs.forEach((logId, log) -> ends.put(logId, (long) log.durable));
+        return ends;
+    }
+
+    /** As when the only ledger of a dead writer's log was on disks that are given up. */
+    void loseWhole(Incarnation writer) {
+        FakeLog log = log(writer.logId());
+        log.durable = 0;
+        log.replayFrom = 0;
+        log.closed = true;
+        log.cutShort = true;
+        losses.giveUpAtOnce(writer.logId());
     }
 
     /** An older store lacks the ledgers that began since, so each log may end anywhere from its earlier length on. */
@@ -152,7 +151,7 @@ final class FakeLogs implements LogLayer {
 
     /** From its last checkpoint to its last durable entry. */
     Replay replay(Incarnation writer) {
-        Log log = log(writer.logId());
+        FakeLog log = log(writer.logId());
         Replay replay = new Replay(writer.logId(), HashRanges.ALL);
         for (long entry = log.replayFrom; entry < log.durable; entry++) {
             replay.apply(entry, durableEntry(writer.logId(), entry));
@@ -160,14 +159,10 @@ final class FakeLogs implements LogLayer {
         return replay;
     }
 
-    void lose(Incarnation writer) {
-        log(writer.logId()).isLost = true;
-    }
-
     /** Every batch that was ever durable at this hash, in the order of offsets, whatever has become of it. */
     List<StoredBatch> everStored(long hash) {
         List<StoredBatch> batches = new ArrayList<>();
-        for (Log log : new TreeMap<>(logs).values()) {
+        for (FakeLog log : new TreeMap<>(logs).values()) {
             for (byte[] entry : log.entries.subList(0, log.durable)) {
                 ByteReader in = new ByteReader(entry);
                 EntryHeader.read(in);
@@ -191,13 +186,15 @@ final class FakeLogs implements LogLayer {
         // By log: the earliest start that any length told to this life, before the close, could have led it to.
         Map<Long, Long> earlyStarts = new HashMap<>();
         return new Logs() {
+            private final RemainsSearch search = new RemainsSearch(this, this::durableEnds, host::table, life);
+
             @Override
             public Writer open(long logId, Listener listener) {
-                Log log = log(logId);
+                FakeLog log = log(logId);
                 world.require(!log.opened, () -> "log " + Incarnation.ofLog(logId) + " was opened twice");
                 log.opened = true;
                 whenFull.add(isFull -> life.execute(() -> listener.full(isFull)));
-                return new LogWriter(host, logId, listener);
+                return new FakeLogWriter(FakeLogs.this, host, logId, listener);
             }
 
             @Override
@@ -240,6 +237,34 @@ final class FakeLogs implements LogLayer {
                 return remotely(host, life, () -> expiry.firstKept(logId));
             }
 
+            private CompletableFuture<byte[]> unlessGone(long logId, long entry, byte[] bytes) {
+                return unlessExpired(logId, entry, bytes)
+                        .thenCompose(kept -> losses.unlessLost(logId, entry, kept, host.table()));
+            }
+
+            @Override
+            public CompletableFuture<Remains> remainsOf(long hash, long topicsLife) {
+                return search.remainsOf(hash, topicsLife);
+            }
+
+            @Override
+            public CompletableFuture<SoundEntries> soundEntries(long logId) {
+                return remotely(
+                        host,
+                        life,
+                        () -> new SoundEntries(Math.max(expiry.firstKept(logId), losses.endIn(logId)), Long.MAX_VALUE));
+            }
+
+            @Override
+            public CompletableFuture<Map<Long, Long>> durableEnds() {
+                return remotely(host, life, FakeLogs.this::durableEnds);
+            }
+
+            @Override
+            public boolean mayBeCutShort(long logId) {
+                return log(logId).cutShort;
+            }
+
             @Override
             public ExpiryWish expiryWish() {
                 return expiry.wish();
@@ -249,8 +274,10 @@ final class FakeLogs implements LogLayer {
             public CompletableFuture<byte[]> readEntry(long logId, long entry) {
                 byte[] bytes = durableEntry(logId, entry);
                 log(logId).entriesRead++;
-                if (log(logId).isLost) {
-                    return readLost(host, life, logId, entry);
+                if (!losses.isEmpty()) {
+                    // Heirs and searches then read whatever is left.
+                    return remotely(host, life, () -> unlessGone(logId, entry, bytes.clone()))
+                            .thenCompose(read -> read);
                 }
                 if (entry < log(logId).replayFrom && leadsUpToALostTransfer(logId, entry)) {
                     return remotely(host, life, bytes::clone);
@@ -273,15 +300,13 @@ final class FakeLogs implements LogLayer {
             public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
                 byte[] record = record(logId, entry, position);
                 recordsRead++;
-                if (log(logId).isLost) {
-                    return readLost(host, life, logId, entry);
-                }
+
                 if (world.chance(stalledReads)) {
                     CompletableFuture<Boolean> stall = new CompletableFuture<>();
                     world.after(8 * World.SECOND, () -> life.execute(() -> stall.complete(true)));
-                    return stall.thenCompose(over -> unlessExpired(logId, entry, record));
+                    return stall.thenCompose(over -> unlessGone(logId, entry, record));
                 }
-                return remotely(host, life, () -> unlessExpired(logId, entry, record))
+                return remotely(host, life, () -> unlessGone(logId, entry, record))
                         .thenCompose(read -> read);
             }
         };
@@ -342,14 +367,6 @@ final class FakeLogs implements LogLayer {
         };
     }
 
-    private CompletableFuture<byte[]> readLost(FollowingHost host, Executor life, long logId, long entry) {
-        return remotely(host, life, () -> entry)
-                .thenCompose(asked -> CompletableFuture.failedFuture(
-                        Losses.firstSettingsVersion(host.table()) > 0
-                                ? new LostEntryException(logId, entry)
-                                : new IOException("too few bookies")));
-    }
-
     private CompletableFuture<byte[]> unlessExpired(long logId, long entry, byte[] bytes) {
         return unlessBelow(expiry::firstKept, logId, entry, bytes);
     }
@@ -361,21 +378,21 @@ final class FakeLogs implements LogLayer {
                 : CompletableFuture.completedFuture(bytes);
     }
 
-    private Log log(long logId) {
-        return logs.computeIfAbsent(logId, id -> new Log());
+    FakeLog log(long logId) {
+        return logs.computeIfAbsent(logId, id -> new FakeLog());
     }
 
     private byte[] durableEntry(long logId, long entry) {
-        Log log = log(logId);
+        FakeLog log = log(logId);
         world.require(
-                entry >= 0 && entry < log.durable,
+                entry >= 0 && entry < (log.cutShort ? log.entries.size() : log.durable),
                 () -> "entry %d of log %s was read, but isn't durable".formatted(entry, Incarnation.ofLog(logId)));
         return log.entries.get((int) entry);
     }
 
     /** Whether a replay up to a transfer of an earlier epoch needs this entry. */
     private boolean leadsUpToALostTransfer(long logId, long entry) {
-        Log log = log(logId);
+        FakeLog log = log(logId);
         for (long later = entry + 1;
                 log.predatesALoss && later < log.durable && replayFromAt(logId, later - 1) <= entry;
                 later++) {
@@ -397,7 +414,7 @@ final class FakeLogs implements LogLayer {
         return false;
     }
 
-    private long replayFromAt(long logId, long entry) {
+    long replayFromAt(long logId, long entry) {
         return EntryHeader.read(new ByteReader(durableEntry(logId, entry))).replayFrom();
     }
 
@@ -414,7 +431,7 @@ final class FakeLogs implements LogLayer {
                         || (writer.joinedAt() <= committed.get().version()
                                 && !committed.get().isLive(writer)),
                 () -> closer + " closed the log of " + writer + ", which isn't evicted");
-        Log log = log(logId);
+        FakeLog log = log(logId);
         if (!log.closed) {
             log.closed = true;
             log.durable = world.random.nextInt(log.durable, log.entries.size() + 1);
@@ -442,113 +459,5 @@ final class FakeLogs implements LogLayer {
 
     private boolean fails() {
         return world.chance(wire.background().failing() / 8);
-    }
-
-    private final class LogWriter implements Logs.Writer {
-        private final List<Long> bytesThrough = new ArrayList<>(List.of(0L));
-        private final Host host;
-        private final Executor life;
-        private final long logId;
-        private final Log log;
-        private final Logs.Listener listener;
-        private int appended;
-        private int reported;
-        private long checksAsked;
-        private boolean stopped;
-
-        LogWriter(Host host, long logId, Logs.Listener listener) {
-            this.host = host;
-            this.life = host.thisLife();
-            this.logId = logId;
-            this.log = log(logId);
-            this.listener = listener;
-        }
-
-        @Override
-        public boolean canCheckOpen() {
-            return true;
-        }
-
-        @Override
-        public void checkOpen() {
-            check(++checksAsked);
-        }
-
-        /** As with an entry, the log may be closed while a good answer is on its way. */
-        private void check(long checks) {
-            world.after(wire.latency(), () -> {
-                if (stopped) {
-                    return;
-                }
-                if (wire.reaches(host.address(), SimulatedNetwork.LOGS)
-                        && wire.reaches(SimulatedNetwork.LOGS, host.address())) {
-                    Runnable answer = log.closed ? listener::fenced : () -> listener.checked(checks);
-                    world.after(wire.latency(), () -> life.execute(answer));
-                } else {
-                    world.after(RETRY, () -> life.execute(() -> check(checks)));
-                }
-            });
-        }
-
-        @Override
-        public void append(ByteBuffer entry) {
-            byte[] bytes = new byte[entry.remaining()];
-            world.require(
-                    bytes.length <= MAX_ENTRY_BYTES, () -> host + " wrote an entry of " + bytes.length + " bytes");
-            entry.duplicate().get(bytes);
-            if (!log.closed) {
-                log.entries.add(bytes);
-                expiry.appended(logId);
-            }
-            int count = ++appended;
-            bytesThrough.add(bytesThrough.get(count - 1) + bytes.length);
-            long notDurable = bytesThrough.get(count) - bytesThrough.get(reported);
-            world.require(
-                    notDurable <= MAX_BYTES_NOT_DURABLE,
-                    () -> host + " has piled up " + notDurable + " bytes for its log");
-            world.trace(() ->
-                    "log %s gets entry %d, of %d bytes".formatted(Incarnation.ofLog(logId), count - 1, bytes.length));
-            world.after(wire.latency(), () -> store(count));
-            onAppend.accept(host);
-        }
-
-        @Override
-        public void checkpointed(long replayFrom) {
-            long promised = replayFromAt(logId, reported - 1);
-            world.require(replayFrom <= promised, () -> host + " let go of entries that an heir may replay");
-            log.replayFrom = replayFrom;
-        }
-
-        @Override
-        public void abandon() {
-            stopped = true;
-        }
-
-        private void store(int count) {
-            boolean arrives = wire.reaches(host.address(), SimulatedNetwork.LOGS);
-            if (arrives && !log.closed) {
-                log.durable = Math.max(log.durable, count);
-            }
-            if (arrives && wire.reaches(SimulatedNetwork.LOGS, host.address())) {
-                world.after(wire.latency(), () -> life.execute(() -> report(count)));
-            } else if (count == appended && !stopped) {
-                world.after(RETRY, () -> life.execute(() -> store(count)));
-            }
-        }
-
-        private void report(int count) {
-            if (stopped || count <= reported) {
-                return;
-            }
-            if (count <= log.durable) {
-                reported = count;
-                world.trace(() -> "log " + Incarnation.ofLog(logId) + " hears that " + count + " entries are durable");
-                listener.durable(count);
-            } else {
-                stopped = true;
-                world.trace(() -> "log " + Incarnation.ofLog(logId) + " hears that it is fenced");
-                listener.fenced();
-            }
-        }
     }
 }

@@ -193,7 +193,7 @@ class FamilySimulationTest {
                         .filter(ref -> ownerOf(ref).equals(victim))
                         .toList();
                 trimAndDelete();
-                cluster.fakeLogs().lose(victim);
+                cluster.fakeLogs().losses.lose(victim.logId(), 0, Long.MAX_VALUE, cluster.store.table());
                 cluster.audit.expectCalmFrom(world.now() + Cluster.RECOVERY_BOUND);
                 cluster.nemesis.strike(Nemesis.Fault.KILL, cluster.hostOf(victim), SECOND);
                 world.runFor(2 * SECOND);

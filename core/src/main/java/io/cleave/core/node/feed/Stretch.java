@@ -1,6 +1,7 @@
 package io.cleave.core.node.feed;
 
 import io.cleave.core.log.LogReader;
+import io.cleave.core.log.LostEntryException;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.node.state.UnfedQueue;
 import io.cleave.core.protocol.Fed;
@@ -143,7 +144,7 @@ final class Stretch {
     CompletableFuture<Void> finishReading(LogReader logs, BatchFormat format) {
         Throwable cause = failure;
         boolean isSettled = cause != null
-                ? !OwedRecords.isFinal(cause)
+                ? !LostEntryException.isGoneForGood(cause)
                 : !owed.isOnlyInArchive(from) && batches.stream().allMatch(batch -> isPlain(batch, format));
         if (isSettled) {
             readTo = batches.isEmpty() ? from : batches.get(batches.size() - 1).end();

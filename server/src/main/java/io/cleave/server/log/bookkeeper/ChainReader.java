@@ -2,8 +2,11 @@ package io.cleave.server.log.bookkeeper;
 
 import com.google.common.base.Throwables;
 import io.cleave.core.log.Expired;
+import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.ReclaimedEntryException;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Member;
+import io.cleave.core.table.Table;
 import io.cleave.server.log.bookkeeper.EntryCache.Key;
 import io.cleave.server.log.builtin.wire.LogResources;
 import io.cleave.server.log.chain.Chain;
@@ -24,6 +27,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.bookkeeper.client.api.LedgerEntries;
 import org.apache.bookkeeper.client.api.ReadHandle;
 
@@ -53,6 +57,7 @@ final class ChainReader {
     }
 
     private final ChainStore chains;
+    private final Supplier<Table> tables;
     private final ReadHandles handles;
     private final InstanceCheck instance;
     private final Loop loop;
@@ -67,12 +72,14 @@ final class ChainReader {
 
     ChainReader(
             ChainStore chains,
+            Supplier<Table> tables,
             ReadHandles handles,
             InstanceCheck instance,
             Loop loop,
             LogResources budget,
             ByteBufAllocator allocator) {
         this.instance = instance;
+        this.tables = tables;
         this.chains = chains;
         this.handles = handles;
         this.loop = loop;
@@ -215,7 +222,17 @@ final class ChainReader {
 
     private Exception reason(Key key, Throwable failure) {
         if (wasReclaimed(key, failure)) {
-            return new ReclaimedEntryException(key.logId(), key.entry());
+            // No node held it, so the operator's word for any of them counts.
+            return tables.get().members().stream().allMatch(member -> chains.isOfEarlierEpoch(member.lossAcceptedAt()))
+                    ? new ReclaimedEntryException(
+                            key.logId(),
+                            key.entry(),
+                            tables.get().members().stream()
+                                    .filter(Member::live)
+                                    .map(Member::id)
+                                    .limit(1)
+                                    .toList())
+                    : new LostEntryException(key.logId(), key.entry());
         }
         return hasExpired(key)
                 ? new Expired(key.logId(), key.entry())
