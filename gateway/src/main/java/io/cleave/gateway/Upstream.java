@@ -15,6 +15,7 @@ import io.cleave.gateway.api.TopicLists;
 import io.cleave.gateway.fetch.FetchMemory;
 import io.cleave.gateway.fetch.FetchRouter;
 import io.cleave.gateway.forward.Forwarder;
+import io.cleave.gateway.group.StartingMembers;
 import io.cleave.gateway.produce.AppendRouter;
 import io.cleave.server.audit.AuditLog;
 import io.cleave.server.kafka.memory.MemoryPool;
@@ -57,6 +58,7 @@ final class Upstream implements ClientListener {
 
     final Deletions deletions;
     final TopicLists lists;
+    final StartingMembers starters;
 
     /** The nodes check the token's scope, so here it stands only for its quota, its share of memory and its end. */
     final Principal principal;
@@ -76,6 +78,7 @@ final class Upstream implements ClientListener {
             Executor listThread,
             MemoryPools budgets,
             AtomicLong heldAppendBytes,
+            long crowdedBytes,
             MemoryPool waitingGroupBytes,
             FetchMemory fetchMemory,
             SingleBroker broker) {}
@@ -90,6 +93,7 @@ final class Upstream implements ClientListener {
                 : new Principal(nameOf(token), Scope.EVERYTHING, AuditLog.NONE);
         responses = shared.budgets().responses().shareOf(principal);
         fetchMemory = shared.fetchMemory().newShare();
+        starters = new StartingMembers(shared.waitingGroupBytes().shareOf(principal), SystemClock.INSTANCE);
         GatewayOptions options = shared.options();
         Login login = token == null
                 ? null
@@ -102,10 +106,9 @@ final class Upstream implements ClientListener {
         if (token != null) {
             queryEngine.takeTurns(TURN);
         }
-        // Half of what requests that arrive whole may take, so that those are still admitted.
-        long crowdedBytes = options.limits().requestBytes() / 4;
-        Function<Transport, AppendRouter> router =
-                transport -> new AppendRouter(transport, SystemClock.INSTANCE, shared.heldAppendBytes(), crowdedBytes);
+
+        Function<Transport, AppendRouter> router = transport ->
+                new AppendRouter(transport, SystemClock.INSTANCE, shared.heldAppendBytes(), shared.crowdedBytes());
         appends = appendEngine.start(router);
         transactionalAppends = appendEngine.start(router);
         deletions = queryEngine.start(transport -> new Deletions(queryEngine, SystemClock.INSTANCE));

@@ -31,6 +31,7 @@ import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
@@ -43,9 +44,10 @@ import org.apache.kafka.common.protocol.Errors;
  * every group, so a move is no news.
  */
 public final class GroupRouter {
-    /** A repeat of these requests does no more than the client's own retry would. */
+    /** For reads, and for a member's requests, which its generation keeps apart from other clients' changes. */
     static final RetryPolicy PROMPT = new RetryPolicy(Integer.MAX_VALUE, Duration.ofSeconds(5), RetryPolicy.TIMEOUT);
 
+    /** For other changes. Another client may have made its own since the first attempt, and a repeat would undo that. */
     private static final RetryPolicy ONCE = RetryPolicy.atMostOnce(PROMPT.hold());
 
     /** A sync doesn't say how long the group may take. This is the clients' default. */
@@ -69,12 +71,18 @@ public final class GroupRouter {
 
     private final RequestLine line = new RequestLine();
     private final RepeatedCommits repeats = new RepeatedCommits();
+    private Optional<StartingPoints> starts = Optional.empty();
 
     /** @param waitingBytes for the joins and syncs of all the gateway's clients */
     public GroupRouter(Forwarder forwarder, MemoryPool waitingBytes, Address gateway) {
         this.forwarder = forwarder;
         this.waitingBytes = waitingBytes;
         this.gateway = gateway;
+    }
+
+    public GroupRouter noting(StartingPoints ofConnection) {
+        starts = Optional.of(ofConnection);
+        return this;
     }
 
     public void findCoordinator(KafkaRequest request) {
@@ -102,9 +110,13 @@ public final class GroupRouter {
     }
 
     public void sync(KafkaRequest request) {
+        SyncGroupRequestData sync = request.parse(new SyncGroupRequestData());
+        if (request.client().mayLoseItsStartingPoints()) {
+            starts.ifPresent(own -> own.synced(sync, line));
+        }
         forwardAndWait(
                 request,
-                request.parse(new SyncGroupRequestData()).groupId(),
+                sync.groupId(),
                 USUAL_REBALANCE_TIMEOUT,
                 raw -> raw.parse(new SyncGroupResponseData()).errorCode(),
                 new SyncGroupResponseData().setErrorCode(NO_ROOM));
@@ -133,7 +145,9 @@ public final class GroupRouter {
 
     public void commit(KafkaRequest request) {
         OffsetCommitRequestData asked = request.parse(new OffsetCommitRequestData());
-        repeats.admit(request, asked).ifPresent(expectRepeat -> commit(request, asked.groupId(), expectRepeat));
+        repeats.admit(request, asked)
+                .ifPresent(expectRepeat ->
+                        commit(request, asked.groupId(), !asked.memberId().isEmpty(), expectRepeat));
     }
 
     public void listAll(KafkaRequest request) {
@@ -156,6 +170,7 @@ public final class GroupRouter {
                         // It would never ask again, as it does after a lost connection.
                         request.hangUp("no node served the group's offsets in time");
                     } else {
+                        starts.ifPresent(own -> own.fetchedOffsets(asked.groupId(), response));
                         request.answer(response);
                     }
                 });
@@ -163,13 +178,12 @@ public final class GroupRouter {
     }
 
     public void deleteOffsets(KafkaRequest request) {
-        EarlierAttempts earlier = new EarlierAttempts();
-        line.add(persistently(
+        line.add(atMostOnce(
                 request,
                 OffsetDeleteRequest.parse(request).groupId(),
                 GroupRouter::isRefusedDeletion,
-                earlier::mayBeStored,
-                response -> pass(request, earlier.answerToDeletion(response))));
+                response -> pass(request, response),
+                () -> request.answer(new OffsetDeleteResponseData().setErrorCode(Errors.REQUEST_TIMED_OUT.code()))));
     }
 
     private void list(KafkaRequest request) {
@@ -234,14 +248,22 @@ public final class GroupRouter {
         });
     }
 
-    private void commit(KafkaRequest request, String group, Runnable expectRepeat) {
-        EarlierAttempts earlier = new EarlierAttempts();
+    private void commit(KafkaRequest request, String group, boolean isMember, Runnable expectRepeat) {
         Consumer<RawMessage> answer = response -> {
             if (commitHas(response, Errors.COORDINATOR_LOAD_IN_PROGRESS.code())) {
                 expectRepeat.run();
             }
             pass(request, response);
         };
+        if (!isMember) {
+            line.add(atMostOnce(request, group, GroupRouter::isRefusedCommit, answer, () -> {
+                expectRepeat.run();
+                request.answer(RepeatedCommits.answerTo(
+                        request.parse(new OffsetCommitRequestData()), Errors.REQUEST_TIMED_OUT));
+            }));
+            return;
+        }
+        EarlierAttempts earlier = new EarlierAttempts();
         line.addCommit(
                 outcome -> forwarder.forward(
                         request,
@@ -265,6 +287,24 @@ public final class GroupRouter {
                     }
                     answer.accept(response);
                 }));
+    }
+
+    /** It follows the ring after a refusal, but ends with the first attempt that goes unanswered. */
+    private RequestLine.Persistent atMostOnce(
+            KafkaRequest request,
+            String group,
+            Predicate<RawMessage> isRefusal,
+            Consumer<RawMessage> answer,
+            Runnable timeOut) {
+        return done -> forwarder.forward(
+                request,
+                VerbatimCall.toOwnerOf(GroupIds.hash(group), request, ONCE)
+                        .refusedIf(isRefusal)
+                        .onAnswer(answer.andThen(passed -> done.run()))
+                        .onFailure(() -> {
+                            timeOut.run();
+                            done.run();
+                        }));
     }
 
     private RequestLine.Persistent persistently(
@@ -308,7 +348,7 @@ public final class GroupRouter {
         return commitHas(raw, NOT_COORDINATOR);
     }
 
-    private static boolean commitHas(RawMessage raw, short error) {
+    static boolean commitHas(RawMessage raw, short error) {
         return raw.parse(new OffsetCommitResponseData()).topics().stream()
                 .flatMap(topic -> topic.partitions().stream())
                 .anyMatch(partition -> partition.errorCode() == error);
