@@ -9,10 +9,10 @@ the rejected designs that they held are gone.
 | about | files |
 | --- | --- |
 | the split | [the hand-over](hand-over.md), [the same under overload](overloaded-hand-over.md), [relays](relays.md), [a hot owner that falls behind](slow-owner.md), [choosing the cut](choosing-the-cut.md), [the measure of load](measure-of-load.md), [keeping nodes even](even-nodes.md), [a dense cluster](dense.md), [the hash of a name](name-hash.md), [fencing and intent records](fencing-and-intent-records.md), [spreading the table](gossip.md), [memory for peers](peer-memory.md), [an idle node](idle-node.md), [real networks](real-networks.md), [splitting unasked](automatic-splits.md) |
-| the log | [its engine](engine.md), [stock BookKeeper as a second one](stock-bookkeeper.md), [a bookie's files](bookie-files.md), [the page cache](page-cache.md), [write amplification](write-amplification.md), [one log a node](one-log-a-node.md), [its layout](log-layout.md), [batching](batching.md), [the append path](append-path.md), [what an append costs the servers](cost-of-an-append.md) |
-| failures | [noticing them](failure-detection.md), [shortening a failover](failover.md), [a failover in half a second](quick-failover.md), [a follower for a busy log](log-follower.md), [silent machines](silent-machines.md), [two machines at once](two-machines.md), [zones](zones.md), [a full restart](full-restart.md), [a control plane for 1,000 nodes](control-plane-at-scale.md), [an interrupted close](interrupted-close.md), [how many topics a node may hold](topic-limit.md), [stopping without one](rolling-restarts.md), [exiting when a thread fails](fail-stop.md) |
-| bad disks | [bookies](distrusting-bookies.md), [store members](store-disks.md), [a store that goes back](store-rollback.md), [refusing a stock ZooKeeper](own-members-only.md), [witnesses of a loss](witnesses-of-a-loss.md), [noticing a lost one](store-member-health.md), [reused addresses and missing volumes](identity.md), [repair](repair.md), [its pace](repair-pace.md), [filling a new disk](evening-disks.md), [overload and new ledgers](roll-storms.md), [knowing that a copy is whole](whole-copies.md), [torn writes](torn-writes.md) |
-| forgetting | [retention](retention.md), [who may change it](changing-retention.md), [rounds of expiry](rounds.md), [polling the owners](polling-owners.md), [full disks](full-disks.md), [long chains](long-chains.md), [sharing the chains out](sharing-chains.md), [deleting topics](deleting-topics.md), [ordering late requests at the owner](ordering-at-the-owner.md), [requests after a pause](requests-after-a-pause.md), [topic settings](topic-settings.md), [archives and compaction](archives.md), [producers](producers.md) |
+| the log | [its engine](engine.md), [bounding what is logged](bounding-what-is-logged.md), [stock BookKeeper as a second one](stock-bookkeeper.md), [a bookie's files](bookie-files.md), [the page cache](page-cache.md), [write amplification](write-amplification.md), [one log a node](one-log-a-node.md), [its layout](log-layout.md), [batching](batching.md), [the append path](append-path.md), [what an append costs the servers](cost-of-an-append.md) |
+| failures | [noticing them](failure-detection.md), [home nodes for clients that moves confuse](home-nodes.md), [shortening a failover](failover.md), [a failover in half a second](quick-failover.md), [a follower for a busy log](log-follower.md), [silent machines](silent-machines.md), [two machines at once](two-machines.md), [zones](zones.md), [a full restart](full-restart.md), [a control plane for 1,000 nodes](control-plane-at-scale.md), [an interrupted close](interrupted-close.md), [how many topics a node may hold](topic-limit.md), [stopping without one](rolling-restarts.md), [exiting when a thread fails](fail-stop.md) |
+| bad disks | [bookies](distrusting-bookies.md), [what a loss leaves](what-a-loss-leaves.md), [store members](store-disks.md), [a store that goes back](store-rollback.md), [refusing a stock ZooKeeper](own-members-only.md), [witnesses of a loss](witnesses-of-a-loss.md), [noticing a lost one](store-member-health.md), [reused addresses and missing volumes](identity.md), [repair](repair.md), [its pace](repair-pace.md), [filling a new disk](evening-disks.md), [overload and new ledgers](roll-storms.md), [knowing that a copy is whole](whole-copies.md), [torn writes](torn-writes.md) |
+| forgetting | [retention](retention.md), [who may change it](changing-retention.md), [rounds of expiry](rounds.md), [holding records for backups](holding-for-backups.md), [deliveries of records that have gone](deliveries-and-gone-records.md), [polling the owners](polling-owners.md), [full disks](full-disks.md), [long chains](long-chains.md), [sharing the chains out](sharing-chains.md), [deleting topics](deleting-topics.md), [ordering late requests at the owner](ordering-at-the-owner.md), [requests after a pause](requests-after-a-pause.md), [topic settings](topic-settings.md), [archives and compaction](archives.md), [producers](producers.md) |
 | operating | [status, alerts and a quiet start](monitoring.md), [the console and the commands](console-and-commands.md) |
 | upgrades | [formats that can change](formats.md), [the second level and the frozen folders](format-level-2.md) |
 | the code | [names and layout](names-and-layout.md) |
@@ -42,9 +42,13 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Groups that commit faster than the write rate lose their members](bugs/write-rate-expels-members.md) | open |
 | [librdkafka's transactions can fail although they have time left](bugs/rdkafka-transactions-fail-under-faults.md) | open |
 | [A topic with a comma in its name can't be copied to a second site](bugs/comma-stops-second-site.md) | partly fixed |
+| [Clients of one token can keep each other's large requests waiting](bugs/clients-of-one-token-share-memory.md) | partly fixed |
+| [A feed repeats records whose copies expired before their receipts arrived](bugs/feed-repeats-after-its-own-expiry.md) | open |
+| [A late commit can raise an offset once the group's record of changes is full](bugs/full-record-lets-commit-raise.md) | open |
+| [A topic that is being created can be shown with one partition](bugs/half-created-topic-has-one-partition.md) | open |
+| [Metadata shows a growth that isn't finished](bugs/half-grown-topic-is-shown.md) | open |
 | [On BookKeeper, records couldn't be read while the metadata store was away](bugs/bookkeeper-reads-need-the-store.md) | a limit of the fault model |
 | [A commit for a deleted topic made its group skip a new topic's records](bugs/commit-reaches-new-topic.md) | settled |
-| [Clients of one token can keep each other's large requests waiting](bugs/clients-of-one-token-share-memory.md) | settled |
 | [A retry is stored twice once its topic has forgotten the producer](bugs/forgotten-producer-stores-twice.md) | settled |
 | [A topic's own retention stops while the disks are full](bugs/full-disks-stop-topic-retention.md) | settled |
 | [Java's idempotent producer stores records twice when a batch fails just as its delivery timeout ends](bugs/java-timeout-stores-twice.md) | settled |
@@ -58,7 +62,6 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A healthy node that is held up for a second is evicted](bugs/kb32-healthy-nodes-evicted.md) | settled |
 | [Two bad disks of an open ledger can end it early, and nothing notices](bugs/kb6-two-bad-disks-of-a-ledger.md) | a limit of the fault model |
 | [A record that is too large can make librdkafka's idempotent producer store other records twice](bugs/large-record-duplicates-rdkafka.md) | settled |
-| [A stored record with millions of headers exhausts a Java reader's heap](bugs/many-headers-exhaust-readers.md) | settled |
 | [librdkafka's repeat of an older commit undid a confirmed one](bugs/rdkafka-repeats-older-commit.md) | settled |
 | [librdkafka's idempotent producer stores records twice once any of its records has timed out](bugs/rdkafka-timeout-stores-twice.md) | settled |
 | [A stock client's late change can act if nothing shows that it was given up](bugs/late-request-without-a-trace.md) | settled |
@@ -68,6 +71,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Splits and failovers wait for half of the nodes after the store restarts or elects](bugs/restarted-store-waits-for-nodes.md) | a limit of the fault model |
 | [A wiped store is seeded again if every process that is asked is empty too](bugs/second-ring-beside-unlisted-nodes.md) | a limit of the fault model |
 | [Two store members that are rolled back together can outvote the one that is right](bugs/two-members-rolled-back.md) | a limit of the fault model |
+| [A stored record with millions of headers exhausts a Java reader's heap](bugs/many-headers-exhaust-readers.md) | fixed |
 | [Nodes that are cut off together go on acknowledging after an accepted loss](bugs/cut-off-nodes-outlive-their-epoch.md) | fixed |
 | [An idempotent Sarama or kafkajs producer could never write again to a topic that had forgotten it](bugs/forgotten-sarama-and-kafkajs-fail.md) | fixed |
 | [A fork that was refused took over the original's ensemble after its next election](bugs/fork-takes-ensemble.md) | fixed |
@@ -396,3 +400,73 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [`cleave topic consume` into a slow pipe failed at the first move](bugs/slow-pipe-fails-consume.md) | fixed |
 | [A position in a deleted topic was called expired](bugs/stale-position-called-expired.md) | fixed |
 | [A handler that threw an Error left reads unanswered for good](bugs/throwing-handler-hangs-reads.md) | fixed |
+| [After an accepted loss, kept topics stayed unreadable and unnamed](bugs/accepted-loss-stalls-kept-topics.md) | fixed |
+| [After an accepted loss, one kill lost records that were acknowledged later](bugs/accepted-loss-takes-later-records.md) | fixed |
+| [Accepting the loss of two disks gave up a third](bugs/accepted-loss-takes-third-disk.md) | fixed |
+| [A backup held expiry back while the status was healthy](bugs/backup-holds-expiry-silently.md) | fixed |
+| [A number of partitions that no ring can have didn't stop the start](bugs/bad-partition-count-starts.md) | fixed |
+| [One unreadable block kept a node from starting](bugs/bad-sector-stops-every-start.md) | fixed |
+| [One large commit ended its node, and each repeat the next owner](bugs/big-commit-kills-node.md) | fixed |
+| [A group within its limits ended every node, also after a full restart](bugs/big-group-kills-every-node.md) | fixed |
+| [`--without-absent-owners` cost healthy owners' topics their records](bugs/busy-table-skips-the-gate.md) | fixed |
+| [A carrier's append time didn't reach its members](bugs/carrier-append-time-differs.md) | fixed |
+| [After an accepted loss a carrier acknowledged records and dropped them](bugs/carrier-confirms-after-loss.md) | fixed |
+| [A carrier acknowledged records that it had given up delivering](bugs/carrier-confirms-undelivered.md) | fixed |
+| [A tenant wrote hundreds of times its rate through a carrier](bugs/carrier-multiplies-write-rate.md) | fixed |
+| [A carrier that waited held up a gateway's other clients](bugs/carrier-stalls-gateway-clients.md) | fixed |
+| [Compaction kept Sarama's retry from ever being decided](bugs/compaction-kills-sarama.md) | fixed |
+| [A deletion or a trim just after a feed's declaration kept records out of it](bugs/deletion-overtakes-new-feed.md) | fixed |
+| [A waiting deletion destroyed unfed records while a lost partition of the feed was made anew](bugs/deletion-slips-past-mended-feed.md) | fixed |
+| [A batch without records stopped three clients](bugs/empty-batch-stops-readers.md) | fixed |
+| [Applications that made sure that their topics exist ended a node](bugs/ensuring-topics-kills-node.md) | fixed |
+| [A failover ended the wait that keeps rewritten records' old copies](bugs/failover-cuts-backups-wait.md) | fixed |
+| [A node forgot how far behind a feed was](bugs/feed-backlog-is-forgotten.md) | fixed |
+| [A feed repeated records after reclaiming and a failover](bugs/feed-repeats-after-reclaiming.md) | fixed |
+| [Old records that expired before a new feed had copied them got no notice](bugs/feed-skips-expired-backlog.md) | fixed |
+| [On full disks a feed's member couldn't be deleted](bugs/full-disks-keep-fed-member.md) | fixed |
+| [An ordinary large batch ended a node that had a large group](bugs/full-group-and-large-batch.md) | fixed |
+| [When an owner failed, a gateway stored a connection's later batches ahead of an earlier one](bugs/gateway-reorders-in-failover.md) | fixed |
+| [A gateway's own repeat undid another client's commit](bugs/gateway-repeat-undoes-commit.md) | fixed |
+| [Adding partitions to a carrier reordered its members' records](bugs/grown-carrier-reorders.md) | fixed |
+| [A record of nearly 16 MiB and a failover stopped a feed](bugs/huge-record-wedges-feed.md) | fixed |
+| [Small deletions of records that deleted nothing ended a node](bugs/idle-deletions-kill-node.md) | fixed |
+| [A split made kafkajs report records as sent that were in no topic](bugs/kafkajs-send-vanishes.md) | fixed |
+| [A split made a kafkajs consumer rejoin and skip records](bugs/kafkajs-skips-after-split.md) | fixed |
+| [Under a size limit, a longer retention deleted a long-lived topic's records unasked](bugs/longer-retention-deletes-records.md) | fixed |
+| [After an accepted loss a carrier's partition took no append again](bugs/lost-batch-stops-carrier.md) | fixed |
+| [A lost carrier came back as an ordinary topic](bugs/lost-carrier-becomes-a-topic.md) | fixed |
+| [A lost node of an index took records that had sound copies](bugs/lost-index-takes-whole-records.md) | fixed |
+| [A feed waited for ever for a member's lost archive](bugs/lost-member-never-deleted.md) | fixed |
+| [A member refused every new carrier after 4,096 streams](bugs/member-refuses-carrier-for-good.md) | fixed |
+| [Three nodes founded with 65,536 partitions evicted each other](bugs/most-partitions-kill-nodes.md) | fixed |
+| [After a move of the store, the cluster reclaimed what the newest backup needed](bugs/moved-store-forgets-backup.md) | fixed |
+| [librdkafka dropped an unlisted feed that it had named](bugs/named-unlisted-topic-is-dropped.md) | fixed |
+| [After an accepted loss, a cluster without kept topics shortened its reclaim age](bugs/new-epoch-starts-early-reclaim.md) | fixed |
+| [A new feed served values that compaction had removed](bugs/new-feed-revives-compacted-values.md) | fixed |
+| [The newest backup could lose rewritten records of any age](bugs/newest-backup-loses-kept-records.md) | fixed |
+| [One OffsetDelete within its limit ended its node](bugs/offset-deletion-kills-node.md) | fixed |
+| [One acceptance silenced a writer's report of any later loss](bugs/old-acceptance-hides-later-loss.md) | fixed |
+| [`cleave topic produce` left holes and named a wrong count](bugs/produce-leaves-holes.md) | fixed |
+| [Messages that waited for the peers' thread were bounded only in number](bugs/queued-messages-unbounded.md) | fixed |
+| [Setting a reclaim age spent the reserve for failovers](bugs/reclaim-age-spends-failover-memory.md) | fixed |
+| [A feed got every record again after another family had covered its members](bugs/redeclared-feed-repeats.md) | fixed |
+| [A refused `cleave family add --feed` left its topic behind](bugs/refused-family-leaves-feed.md) | fixed |
+| [Refused requests about missing groups filled a node's heap for a day](bugs/refused-requests-fill-heap.md) | fixed |
+| [librdkafka under another name stopped for good after its topic was made anew and moved](bugs/renamed-rdkafka-dies-of-deletion.md) | fixed |
+| [After a move, librdkafka under another name didn't read its new partitions](bugs/renamed-rdkafka-stalls-after-move.md) | fixed |
+| [librdkafka under another name had confirmed commits undone by a kill](bugs/renamed-rdkafka-undoes-commits.md) | fixed |
+| [A restore ended a feed that was newer than the backup](bugs/restore-ends-feed-silently.md) | fixed |
+| [A restore's forecast called ordinary topics safe, and they lost everything](bugs/restore-understates-risk.md) | fixed |
+| [After the restore of an old backup, no command made the cluster serve](bugs/restored-partitions-never-served.md) | fixed |
+| [A family that was declared again copied deleted records](bugs/resumed-feed-revives-deleted-records.md) | fixed |
+| [The forecast of a shorter retention said that compacted topics lose nothing](bugs/retention-warning-spares-compacted.md) | fixed |
+| [After a rewrite a feed passed over lost records without a notice](bugs/rewrite-hides-loss-from-feed.md) | fixed |
+| [Idle Sarama groups rebalanced in planned moves](bugs/sarama-rejoins-in-planned-move.md) | fixed |
+| [A slow clock hid the report of records that a restore had passed over](bugs/slow-clock-hides-loss.md) | fixed |
+| [A commit that waited for a slow owner erased a later one](bugs/slow-commit-erases-offset.md) | fixed |
+| [A commit that was sent to an evicted node's stand-in undid a rewind](bugs/stand-in-takes-held-commit.md) | fixed |
+| [A tenant's producers took every node's memory, and the reserve for failovers](bugs/tenant-fills-topic-memory.md) | fixed |
+| [A token file with a second line was printed in a stack trace](bugs/token-file-is-printed.md) | fixed |
+| [A trim took archived records from a feed](bugs/trim-takes-archived-from-feed.md) | fixed |
+| [Validating a compacted topic turned the gate on for good](bugs/validation-gates-expiry.md) | fixed |
+| [A wide feed on well-compressed members ran nodes out of memory](bugs/wide-feed-exhausts-heaps.md) | fixed |

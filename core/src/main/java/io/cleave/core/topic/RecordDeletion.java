@@ -18,7 +18,7 @@ public record RecordDeletion(
     /** Wherever the partition ends when the deletion is carried out. */
     public static final long END = -1;
 
-    /** In place of an offset, this asks for {@link Topic#undelete}. Kafka refuses it, like any other below -1. */
+    /** In place of an offset, this asks for {@link TopicRetention#undelete}. Kafka refuses it, like any other below -1. */
     public static final long UNDO = -10_000;
 
     public RecordDeletion(PartitionRef partition, long beforeOffset) {

@@ -388,50 +388,6 @@ public final class Topic implements RingItem {
         return true;
     }
 
-    /**
-     * Moves the start back to the oldest record that the logs still have, if a misread size limit may have moved it. Nothing
-     * holds a kept topic's deleted records. Says whether the start has moved. The topic must then be written whole.
-     */
-    public boolean undelete() {
-        if (deletedBefore == 0 || archive != null || !settings.hasAmbiguousSizeLimit()) {
-            return false;
-        }
-        deletedBefore = 0;
-        return true;
-    }
-
-    /** Says whether anything has changed. It must then be written whole. */
-    public boolean applyRetention(long defaultMs, long nowNanos, long wallMillis) {
-        long retentionMs = retentionMs(defaultMs);
-        boolean changed = ages != null && retentionMs == TopicSettings.UNLIMITED;
-        ages = changed ? null : ages;
-        if (mayHaveRecords() && retentionMs != TopicSettings.UNLIMITED) {
-            RecordAges counted = ages == null ? new RecordAges() : ages;
-            ages = counted;
-            changed = counted.count(end, retentionMs, nowNanos, wallMillis);
-            changed |= deleteBefore(counted.expire(retentionMs));
-        }
-        long maxBytes = settings.retentionBytes();
-        if (mayHaveRecords() && maxBytes != TopicSettings.UNLIMITED) {
-            changed |= countSize();
-            long start = counters().sizes.expire(bytesAppended, maxBytes);
-            // Less may be left of what was appended after a compacted offset.
-            changed |= (archive == null || start >= archive.cleaned().thinnedTo()) && deleteBefore(start);
-        }
-        return changed;
-    }
-
-    /** For {@code retention.bytes}. Says whether it has noted the size. A note that isn't stored only keeps more. */
-    public boolean countSize() {
-        long maxBytes = settings.retentionBytes();
-        return maxBytes != TopicSettings.UNLIMITED && counters().sizes.count(end, bytesAppended, maxBytes);
-    }
-
-    /** Expiry applies the cluster's retention to a topic that isn't kept. */
-    private long retentionMs(long defaultMs) {
-        return settings.retentionMs(archive == null ? TopicSettings.UNLIMITED : defaultMs);
-    }
-
     TopicCounters counters() {
         TopicCounters counters = countersIfAny();
         if (counters == null) {

@@ -38,6 +38,7 @@ import io.cleave.core.topic.Partitioning;
 import io.cleave.core.topic.StoredBatch;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicInfo;
+import io.cleave.core.topic.TopicRetention;
 import io.cleave.core.topic.settings.TopicSetting;
 import io.cleave.core.topic.settings.TopicSettings;
 import java.io.IOException;
@@ -171,7 +172,7 @@ class LogExamplesTest {
                 .isTrue();
         idle.configure(new TopicSettings(1, Map.of(TopicSetting.RETENTION_MS, 1000L)));
         idle.deleteBefore(1);
-        idle.applyRetention(TopicSettings.UNLIMITED, 0, NOW_MS);
+        TopicRetention.apply(idle, TopicSettings.UNLIMITED, 0, NOW_MS);
         idle.configure(SETTINGS);
         log.flushEntry();
 

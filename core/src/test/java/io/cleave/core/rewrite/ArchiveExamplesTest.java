@@ -12,6 +12,7 @@ import io.cleave.core.ring.HashRanges;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.CompactionState;
 import io.cleave.core.topic.Topic;
+import io.cleave.core.topic.TopicRetention;
 import io.cleave.core.topic.settings.TopicSetting;
 import io.cleave.core.topic.settings.TopicSettings;
 import java.io.IOException;
@@ -81,7 +82,7 @@ class ArchiveExamplesTest {
         compaction.countAges(0, 0);
         lone.append(1);
         compaction.countAges(Duration.ofSeconds(1).toNanos(), 1000);
-        lone.topic.applyRetention(TopicSettings.UNLIMITED, 0, 0);
+        TopicRetention.apply(lone.topic, TopicSettings.UNLIMITED, 0, 0);
 
         ByteWriter stored = new ByteWriter(0);
         ItemCodec.write(lone.topic, 5, FormatLevel.THIRD, stored);

@@ -9,6 +9,7 @@ import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.PartitionPage;
 import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.Topic;
+import io.cleave.core.topic.TopicRetention;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.settings.TopicSetting;
 import java.util.ArrayList;
@@ -86,7 +87,7 @@ public final class TopicTrimmer {
         if (mayTrim(topic)
                 && (!store.keeping.retentionMayHaveChanged()
                         || topic.settings().values().containsKey(TopicSetting.RETENTION_MS))
-                && topic.applyRetention(state.table().retention().ageMs(), nowNanos, wallMillis)
+                && TopicRetention.apply(topic, state.table().retention().ageMs(), nowNanos, wallMillis)
                 && (!state.log.isOutOfSpace() || topic.start() > start)) {
             store.amend(topic);
         }
@@ -106,7 +107,7 @@ public final class TopicTrimmer {
         }
         state.unfed.enrol(topic);
         long offset = deletion.beforeOffset();
-        if (offset == RecordDeletion.UNDO ? topic.undelete() : topic.deleteBefore(offset)) {
+        if (offset == RecordDeletion.UNDO ? TopicRetention.undelete(topic) : topic.deleteBefore(offset)) {
             state.unfed.letGoIfUnfed(topic);
             store.amend(topic);
         }
