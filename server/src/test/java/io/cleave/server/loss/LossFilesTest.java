@@ -2,8 +2,10 @@ package io.cleave.server.loss;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hashing;
 import io.cleave.core.rollback.Acknowledged;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -11,8 +13,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LossFilesTest {
-    private static final Acknowledged FIRST = new Acknowledged(7, 1000, 0, 123);
-    private static final Acknowledged SECOND = new Acknowledged(8, 5, 1, 456);
+    private static final Acknowledged FIRST = new Acknowledged(7, 1000, 0, 123, 4);
+    private static final Acknowledged SECOND = new Acknowledged(8, 5, 1, 456, 9);
 
     @TempDir
     Path folder;
@@ -24,12 +26,22 @@ class LossFilesTest {
         assertThat(file.read("ours")).isEmpty();
         file.write("ours", List.of(FIRST, SECOND));
         assertThat(file.read("ours")).containsExactly(FIRST, SECOND);
-        assertThat(folder.resolve("acknowledged")).content().matches("[0-9a-f]{8} ours 7,1000,0,123 8,5,1,456\n");
+        assertThat(folder.resolve("acknowledged")).content().matches("[0-9a-f]{8} ours 7,1000,0,123,4 8,5,1,456,9\n");
 
         file.write("ours", List.of(SECOND));
 
         assertThat(file.read("ours")).containsExactly(SECOND);
         assertThat(file.read("a-fork")).isEmpty();
+    }
+
+    @Test
+    void anEarlierBuildsNoteIsReadWithoutATableVersion() throws IOException {
+        String body = "ours 7,1000,0,123";
+        Files.writeString(
+                folder.resolve("acknowledged"),
+                Hashing.crc32c().hashString(body, StandardCharsets.ISO_8859_1) + " " + body + "\n");
+
+        assertThat(new AcknowledgedFile(folder).read("ours")).containsExactly(new Acknowledged(7, 1000, 0, 123, 0));
     }
 
     @Test

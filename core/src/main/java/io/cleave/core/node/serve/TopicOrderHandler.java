@@ -17,6 +17,7 @@ import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.Partitioning;
+import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.settings.TopicSettings;
@@ -198,7 +199,8 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
         if (target <= partitioning.count() || target < partitioning.target()) {
             return Outcome.ALREADY_EXISTS;
         }
-        if (topic.settings().isFeed()) {
+        // Either would move a member to another partition, where its later records could overtake the earlier ones.
+        if (!topic.settings().mayBeMember()) {
             return Outcome.IS_FEED;
         }
         Outcome admitted = store.admit(topic.ref(), target - partitioning.target());
@@ -219,12 +221,21 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
         if (topic.partition() == 0) {
             tickets.deleted(topic.hash());
         }
-        if (topic.partitioning().target() == 1 && !state.unfed.owes(topic)) {
+        if (!awaitsFeed(topic) && topic.partitioning().target() == 1) {
             store.replaceWith(topic.tombstone());
             return Outcome.OK;
         }
+        if (state.unfed.owes(topic) && !topic.partitioning().deleting()) {
+            // From now on only what the feed lacks is kept.
+            topic.deleteBefore(RecordDeletion.END);
+        }
         repartition(topic, topic.partitioning().beingDeleted());
         return Outcome.PENDING;
+    }
+
+    private boolean awaitsFeed(Topic doomed) {
+        state.unfed.lookAt(doomed, environment.clock().nanos());
+        return state.unfed.owes(doomed);
     }
 
     private void repartition(Topic topic, Partitioning changed) {
@@ -329,7 +340,7 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
     @Override
     public void store(Topic changed) {
         // The driver tries again in its next round.
-        if (!changed.isDeleted() || !state.unfed.owes(Objects.requireNonNull(state.topics.get(changed.hash())))) {
+        if (!changed.isDeleted() || !awaitsFeed(Objects.requireNonNull(state.topics.get(changed.hash())))) {
             store.amend(changed);
         }
     }

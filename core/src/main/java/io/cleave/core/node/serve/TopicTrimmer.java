@@ -9,6 +9,7 @@ import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.PartitionPage;
 import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.Topic;
+import io.cleave.core.topic.TopicRetention;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.settings.TopicSetting;
 import java.util.ArrayList;
@@ -80,13 +81,17 @@ public final class TopicTrimmer {
     /** For a topic that is served here. On full disks it writes only a kept topic's new start, since nothing else frees space. */
     public void applyRetention(Topic topic, long nowNanos, long wallMillis) {
         long start = topic.start();
+        if (mayTrim(topic)) {
+            state.unfed.enrol(topic);
+        }
         if (mayTrim(topic)
                 && (!store.keeping.retentionMayHaveChanged()
                         || topic.settings().values().containsKey(TopicSetting.RETENTION_MS))
-                && topic.applyRetention(state.table().retention().ageMs(), nowNanos, wallMillis)
+                && TopicRetention.apply(topic, state.table().retention().ageMs(), nowNanos, wallMillis)
                 && (!state.log.isOutOfSpace() || topic.start() > start)) {
             store.amend(topic);
         }
+        state.unfed.letGoIfUnfed(topic);
     }
 
     private boolean mayTrim(Topic topic) {
@@ -100,8 +105,10 @@ public final class TopicTrimmer {
         if (!mayTrim(topic)) {
             return new TopicStateResult(Outcome.DISK_FULL, null);
         }
+        state.unfed.enrol(topic);
         long offset = deletion.beforeOffset();
-        if (offset == RecordDeletion.UNDO ? topic.undelete() : topic.deleteBefore(offset)) {
+        if (offset == RecordDeletion.UNDO ? TopicRetention.undelete(topic) : topic.deleteBefore(offset)) {
+            state.unfed.letGoIfUnfed(topic);
             store.amend(topic);
         }
         return new TopicStateResult(Outcome.OK, topic.view());

@@ -7,6 +7,7 @@ import io.cleave.common.Tags;
 import io.cleave.core.access.Permission;
 import io.cleave.core.access.Scope;
 import io.cleave.core.bytes.MalformedException;
+import io.cleave.core.lifecycle.ReservedNames;
 import io.cleave.core.listing.ListQuery;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
@@ -229,7 +230,10 @@ public final class MetadataApi {
                         && topic.hasName()
                         && !InternalTopics.include(topic.topic())
                         && request.access().scope().permits(Permission.WRITE, topic.topic());
-                orders.add(TopicOrder.of(creates ? TopicAction.CREATE : TopicAction.CHECK, topic));
+                orders.add(
+                        creates
+                                ? ReservedNames.automaticCreation(topic, tables.get())
+                                : TopicOrder.of(TopicAction.CHECK, topic));
             }
         }
         return lookups.submit(orders, request.lateness()::isStillWanted, thread)

@@ -95,7 +95,11 @@ public final class ChainStore {
 
     /** Whether it began before the store last went back, so that a history which was given up may have deleted it. */
     public boolean isRestored(long ledgerId) {
-        return Ledger.tableVersion(ledgerId) < epochBeganAt.getAsLong();
+        return isOfEarlierEpoch(Ledger.tableVersion(ledgerId));
+    }
+
+    public boolean isOfEarlierEpoch(long tableVersion) {
+        return tableVersion < epochBeganAt.getAsLong();
     }
 
     public BorrowedChains borrowed() {
@@ -171,6 +175,13 @@ public final class ChainStore {
     /** Empty if the store doesn't keep it. */
     public CompletableFuture<Optional<Commit>> commit(long version) {
         return get(layout.commit(version), (bytes, unused) -> Formats.COMMIT.decode(bytes));
+    }
+
+    /** By the store's clock alone, which takes a write. Empty if the store doesn't keep that commit. */
+    public CompletableFuture<Optional<Long>> millisSinceCommit(long version) {
+        return timed(store.get(layout.commit(version)))
+                .thenCompose(commit ->
+                        touchClock(store).thenApply(now -> commit.map(data -> now - data.writtenAtMs())));
     }
 
     /** A moment from the chain's last write on. */
