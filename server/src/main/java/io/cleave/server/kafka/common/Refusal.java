@@ -88,8 +88,10 @@ public record Refusal(Errors error, String message) {
     private static final Refusal PENDING = new Refusal(
             Errors.REQUEST_TIMED_OUT,
             "the topic's partitions are still being created or deleted; that goes on by itself");
+
+    /** Connect and Streams repeat an admin call after a timeout, and shut down after any other error. */
     private static final Refusal NO_OWNER = new Refusal(
-            Errors.LEADER_NOT_AVAILABLE, "no node serves the topic just now; nothing was changed by this attempt");
+            Errors.REQUEST_TIMED_OUT, "no node serves the topic just now; nothing was changed by this attempt");
 
     /** Null for success. */
     public static @Nullable Refusal of(Outcome outcome) {
