@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.topic.Outcome;
 import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
 
 class OwnerlessOrderTest {
     @Test
