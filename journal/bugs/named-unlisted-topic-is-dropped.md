@@ -1,6 +1,6 @@
 # librdkafka dropped an unlisted feed that it had named
 
-Status: fixed for carriers and feeds.
+Status: partly fixed.
 
 **Found by** independent testing.
 
@@ -10,6 +10,6 @@ Status: fixed for carriers and feeds.
 
 **Fix.** Carriers and feeds are always listed. Members can't be, since a consumer with a pattern never names them to any node, so such a consumer still can't read one.
 
-**Test.** `FeedIT.anUnlistedFamilysFeedIsListedAndARefusedOneLeavesNothing`.
+**Test.** `FeedIT.anUnlistedFamilysFeedIsListedAndARefusedOneLeavesNothing`. `FeedIT.kcatReadsAnUnlistedMemberThatItNamesBesideAPattern` is marked as expected to fail.
 
 **Cost.** A pattern that covers the prefix now matches the carrier and the feed.

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.lab.Needs;
 import io.cleave.lab.cluster.ServerProcess;
 import io.cleave.lab.command.CleaveCommand;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -145,6 +147,42 @@ class FeedIT {
             assertThat(admin.listTopics().names().get())
                     .filteredOn(name -> name.startsWith("hidden."))
                     .containsExactly("hidden._all");
+        }
+    }
+
+    @Test
+    void kcatReadsAnUnlistedMemberThatItNamesBesideAPattern() throws Exception {
+        cleave(0, "family", "add", "named.", "--unlisted");
+        try (var producer = stock.producer(Map.of())) {
+            producer.send(new ProducerRecord<>("named.1", "wanted")).get();
+        }
+        try (Admin admin = stock.admin()) {
+            admin.createTopics(List.of(new NewTopic("matched", 1, (short) 3)))
+                    .all()
+                    .get();
+        }
+        Process kcat = new ProcessBuilder(
+                        Needs.program("kcat", "kcat"),
+                        "-b",
+                        stock.cluster().bootstrapServers(),
+                        "-G",
+                        "named",
+                        "-o",
+                        "beginning",
+                        "-c",
+                        "1",
+                        "^match.*",
+                        "named.1")
+                .redirectErrorStream(true)
+                .start();
+        try {
+            assertThat(kcat.waitFor(60, TimeUnit.SECONDS)).isTrue();
+            String output = new String(kcat.getInputStream().readAllBytes(), UTF_8);
+            assertThat(output).containsAnyOf("wanted", "Subscribed topic not available: named.1");
+            KnownBug.stillShows(
+                    "named-unlisted-topic-is-dropped", () -> assertThat(output).contains("wanted"));
+        } finally {
+            kcat.destroy();
         }
     }
 
