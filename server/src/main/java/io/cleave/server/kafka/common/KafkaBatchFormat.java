@@ -22,9 +22,17 @@ import org.apache.kafka.common.utils.Utils;
 public final class KafkaBatchFormat implements BatchFormat {
     @Override
     public long maxTimestamp(StoredBatch batch) {
-        return isMarker(batch)
-                ? RecordBatch.NO_TIMESTAMP
-                : ByteBuffer.wrap(batch.batch()).getLong(Batches.MAX_TIMESTAMP);
+        if (isMarker(batch)) {
+            return RecordBatch.NO_TIMESTAMP;
+        }
+        long highest = ByteBuffer.wrap(batch.batch()).getLong(Batches.MAX_TIMESTAMP);
+        if (highest <= 0) {
+            // Some clients leave it out of the header, and commit 5ad369d stored their batches as they came.
+            for (RecordCursor cursor = new RecordCursor(batch); cursor.next(); ) {
+                highest = Math.max(highest, cursor.timestamp());
+            }
+        }
+        return highest;
     }
 
     @Override

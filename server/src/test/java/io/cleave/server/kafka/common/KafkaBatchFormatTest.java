@@ -81,4 +81,14 @@ class KafkaBatchFormatTest {
                         + (record.hasKey() ? Utils.utf8(record.key()) : null)));
         return lines;
     }
+
+    @Test
+    void aBatchWhoseHeaderLacksItsHighestTimestampIsArchivedUnderItsRecords() {
+        MemoryRecords records = MemoryRecords.withRecords(
+                Compression.gzip().build(), new SimpleRecord(9, new byte[1]), new SimpleRecord(5, new byte[1]));
+        byte[] bytes = Utils.toArray(records.buffer().putLong(Batches.MAX_TIMESTAMP, -1));
+
+        assertThat(new KafkaBatchFormat().maxTimestamp(new StoredBatch(0, 2, bytes)))
+                .isEqualTo(9);
+    }
 }
