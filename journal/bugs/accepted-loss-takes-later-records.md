@@ -10,6 +10,6 @@ Found by independent testing. Three disks that held a running node's checkpoint 
 
 **The cost.** Every acceptance pauses the appends of each older node for one checkpoint. A failover from a damaged log reads the last checkpoint of every log, and waits if one can't be read. Neither was timed.
 
-**The test.** `LossSimulationTest`, and `GivenUpDisksTest` for the early checkpoint.
+**The test.** `LossSimulationTest`, and `GivenUpDisksTest` for the early checkpoint. The simulation's checkpoints fit into one entry, so only `OwnLogTest` shows that answers are held.
 
 **What was run.** The tester's script passes.

@@ -241,4 +241,22 @@ class OwnLogTest implements Clock, Logs.Writer {
 
     @Override
     public void abandon() {}
+
+@Test
+void heldAnswersWaitForTheEntryThatEndsTheCheckpoint() {
+  OwnLog held = ListWriter.log(1, new ArrayList<>());
+  List<String> heard = new ArrayList<>();
+  held.holdAnswers();
+  held.afterDurable(() -> heard.add("early"));
+  held.flushEntry();
+  held.durable(1);
+  held.afterDurable(() -> heard.add("repeated"));
+  held.answerAfterOpenEntry();
+  held.flushEntry();
+  assertThat(heard).isEmpty();
+
+  held.durable(2);
+
+  assertThat(heard).containsExactly("early", "repeated");
+}
 }
