@@ -133,7 +133,29 @@ public final class Table {
     }
 
     public List<Family> families() {
+        return state.families().stream().filter(Family::isDeclared).toList();
+    }
+
+    /** Also those that have only {@linkplain Family#notes notes}. */
+    public List<Family> familyEntries() {
         return state.families();
+    }
+
+    public boolean hasFeedFor(String member) {
+        for (Family family : state.families()) {
+            if (family.feedLife() != 0 && member.startsWith(family.prefix())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** An empty one if the table has none. */
+    public Family familyEntry(String prefix) {
+        return state.families().stream()
+                .filter(each -> each.prefix().equals(prefix))
+                .findAny()
+                .orElseGet(() -> new Family(prefix, false));
     }
 
     /** What Kafka's request for all topics leaves out. */

@@ -11,14 +11,19 @@ import io.cleave.core.log.RecordKind;
 import io.cleave.core.log.Remains;
 import io.cleave.core.log.SoundEntries;
 import io.cleave.core.node.recovery.RemainsSearch;
+import io.cleave.core.node.recovery.Replay;
 import io.cleave.core.node.state.Transfer;
+import io.cleave.core.ring.HashRanges;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.LogCut;
 import io.cleave.core.table.Table;
+import io.cleave.core.topic.AppendRecord;
+import io.cleave.core.topic.StoredBatch;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +55,7 @@ final class FakeLogs implements LogLayer {
     long recordsRead;
 
     final World world;
-    private final List<Runnable> whenFull = new ArrayList<>();
+    private final List<Consumer<Boolean>> whenFull = new ArrayList<>();
     final SimulatedNetwork wire;
     private final Supplier<Table> committed;
     private final Map<Long, FakeLog> logs = new HashMap<>();
@@ -137,7 +142,42 @@ final class FakeLogs implements LogLayer {
 
     /** Tells every writer that only the disks' reserves are left. */
     void fillDisks() {
-        whenFull.forEach(Runnable::run);
+        whenFull.forEach(writer -> writer.accept(true));
+    }
+
+    void freeDisks() {
+        whenFull.forEach(writer -> writer.accept(false));
+    }
+
+    /** From its last checkpoint to its last durable entry. */
+    Replay replay(Incarnation writer) {
+        FakeLog log = log(writer.logId());
+        Replay replay = new Replay(writer.logId(), HashRanges.ALL);
+        for (long entry = log.replayFrom; entry < log.durable; entry++) {
+            replay.apply(entry, durableEntry(writer.logId(), entry));
+        }
+        return replay;
+    }
+
+    /** Every batch that was ever durable at this hash, in the order of offsets, whatever has become of it. */
+    List<StoredBatch> everStored(long hash) {
+        List<StoredBatch> batches = new ArrayList<>();
+        for (FakeLog log : new TreeMap<>(logs).values()) {
+            for (byte[] entry : log.entries.subList(0, log.durable)) {
+                ByteReader in = new ByteReader(entry);
+                EntryHeader.read(in);
+                while (in.remaining() > 0) {
+                    ByteReader record = in.slice(in.int32());
+                    AppendRecord header =
+                            RecordKind.read(record) == RecordKind.APPEND ? AppendRecord.read(record) : null;
+                    if (header != null && header.hash() == hash) {
+                        batches.add(new StoredBatch(header.offset(), header.records(), record.raw(record.remaining())));
+                    }
+                }
+            }
+        }
+        batches.sort(Comparator.comparingLong(StoredBatch::offset));
+        return batches;
     }
 
     @Override
@@ -153,7 +193,7 @@ final class FakeLogs implements LogLayer {
                 FakeLog log = log(logId);
                 world.require(!log.opened, () -> "log " + Incarnation.ofLog(logId) + " was opened twice");
                 log.opened = true;
-                whenFull.add(() -> life.execute(() -> listener.full(true)));
+                whenFull.add(isFull -> life.execute(() -> listener.full(isFull)));
                 return new FakeLogWriter(FakeLogs.this, host, logId, listener);
             }
 
@@ -260,6 +300,7 @@ final class FakeLogs implements LogLayer {
             public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
                 byte[] record = record(logId, entry, position);
                 recordsRead++;
+
                 if (world.chance(stalledReads)) {
                     CompletableFuture<Boolean> stall = new CompletableFuture<>();
                     world.after(8 * World.SECOND, () -> life.execute(() -> stall.complete(true)));

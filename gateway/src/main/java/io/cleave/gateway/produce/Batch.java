@@ -34,7 +34,7 @@ final class Batch {
     /** Records the end of an attempt, and returns whether the batch is to be sent again. */
     boolean attemptEnded(@Nullable PartitionProduceResponse result) {
         Errors error = result == null ? Errors.REQUEST_TIMED_OUT : Errors.forCode(result.errorCode());
-        if (error == Errors.NOT_LEADER_OR_FOLLOWER) {
+        if (error == Errors.NOT_LEADER_OR_FOLLOWER || error == ProduceApi.NEEDS_OWN_CONNECTION.error()) {
             return true;
         }
         if (result == null || error == Errors.REQUEST_TIMED_OUT) {
@@ -67,6 +67,9 @@ final class Batch {
     }
 
     void giveUp() {
+        if (inDoubt && !Batches.isIdempotent(records)) {
+            production.stopConnection.run();
+        }
         if (inDoubt) {
             finish(Errors.REQUEST_TIMED_OUT, "the topic's owner didn't confirm; it may or may not be stored", -1);
         } else {

@@ -10,6 +10,8 @@ import io.cleave.core.protocol.Carried;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.CarrierCursor;
+import io.cleave.core.topic.CarrierMarks;
+import io.cleave.core.topic.FeedBatch;
 import io.cleave.core.topic.KeyedParts;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.Topic;
@@ -17,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 
 /**
@@ -33,6 +36,8 @@ final class Carrier {
     private static final long CURSOR_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
 
     private static final long MAX_INHERITED_HEAP_BYTES = 8 << 20;
+
+    private static final int PART_HEADER_BYTES = 61;
 
     private record Waiter(Arrival arrival, Appended result, long end) {}
 
@@ -54,6 +59,7 @@ final class Carrier {
     private Deliveries deliveries;
     private long cursorDueNanos;
     private long undurableHeapBytes;
+    private long lossVersion;
 
     Carrier(
             Topic topic,
@@ -68,11 +74,16 @@ final class Carrier {
         this.handler = handler;
         this.store = store;
         this.courier = courier;
+        lossVersion = state.firstSettingsVersion();
         // No loss has this version, so the first step begins a stream.
         cursor = Objects.requireNonNullElse(topic.cursor(), new CarrierCursor(0, -1, topic.end()));
         deliveries = new Deliveries(cursor, courier);
         inherited = new InheritedBatches<>(
-                topic, cursor.deliveredTo(), environment, new UndeliveredBatches(topic.ref(), deliveries, environment));
+                topic,
+                cursor.deliveredTo(),
+                state,
+                environment,
+                new UndeliveredBatches(topic.ref(), deliveries, environment));
         cursorDueNanos = environment.clock().nanos() + CURSOR_INTERVAL_NANOS;
     }
 
@@ -92,13 +103,22 @@ final class Carrier {
         return unasked.isEmpty()
                 && asked.isEmpty()
                 && stored.isEmpty()
-                && deliveries.deliveredTo() == topic.end()
+                && (deliveries.deliveredTo() == topic.end() || isLeftToNextOwner())
                 && !hasCursorToStore();
+    }
+
+    Optional<String> trouble(long nowNanos) {
+        return inherited.trouble(nowNanos);
     }
 
     /** Returns when to be called again. */
     long step(long nowNanos) {
         long wakeAt = deliveries.heapBytes() > MAX_INHERITED_HEAP_BYTES ? Long.MAX_VALUE : inherited.step(nowNanos);
+        if (lossVersion != state.firstSettingsVersion()) {
+            lossVersion = state.firstSettingsVersion();
+            deliveries.repeatAll();
+        }
+        giveUpUndeliverable(nowNanos);
         Arrival oldest = asked.isEmpty() ? unasked.peek() : asked.peek();
         if (!isServed() || (oldest != null && nowNanos - oldest.atNanos >= PROMISE_TIMEOUT_NANOS)) {
             refuseUnstored();
@@ -126,20 +146,74 @@ final class Carrier {
         return state.served(topic.hash()) == topic && !topic.partitioning().deleting();
     }
 
+    /** Only an owner can tell that a batch has gone, and record that. */
+    private boolean isLeftToNextOwner() {
+        return !isServed()
+                && (!inherited.areRead() || deliveries.undeliverable().isPresent());
+    }
+
+    /** The carrier has stored such a batch, so a retry would pass for a repeat unless its producer's epoch is ended. */
+    private void giveUpUndeliverable(long nowNanos) {
+        if (isLeftToNextOwner()) {
+            answerDelivered(nowNanos);
+            abandon();
+            stored.clear();
+            deliveries.stop();
+            return;
+        }
+        if (deliveries.undeliverable().isEmpty()) {
+            return;
+        }
+        do {
+            Deliveries.Undeliverable batch = deliveries.undeliverable().orElseThrow();
+            answerDelivered(nowNanos);
+            topic.disown(batch.offset(), batch.end());
+            stored.removeIf(waiter -> fail(waiter, batch));
+            environment
+                    .events()
+                    .accept(
+                            "the carrier %s gives up its offsets %d to %d, since %s. Those that were acknowledged had been delivered, and the others never will be acknowledged"
+                                    .formatted(topic.ref().label(), batch.offset(), batch.end() - 1, batch.why()));
+            deliveries.giveUp();
+        } while (deliveries.undeliverable().isPresent());
+        store.replaceWith(topic);
+    }
+
+    /** Says whether it has. A producer's later batches fail too, since clients don't expect a success after a failure. */
+    private boolean fail(Waiter waiter, Deliveries.Undeliverable batch) {
+        Appended retry = topic.answerWithoutStoring(waiter.arrival.append);
+        boolean isDisowned = retry != null && retry.outcome() == Outcome.STALE_PRODUCER;
+        boolean fails = isDisowned || waiter.result.offset() == batch.offset();
+        if (fails) {
+            waiter.arrival.answer(Appended.without(isDisowned ? Outcome.STALE_PRODUCER : Outcome.UNKNOWN));
+        }
+        return fails;
+    }
+
     private boolean hasCursorToStore() {
-        return cursor.deliveredTo() < deliveries.deliveredTo() && !state.log.isOutOfSpace() && isServed();
+        return cursor.deliveredTo() < deliveries.deliveredTo()
+                && !deliveries.hasGap()
+                && !state.log.isOutOfSpace()
+                && isServed();
     }
 
     /** What is left of the old stream goes first, to keep each member's order. */
     private boolean hasCurrentStream() {
-        if (cursor.lossVersion() != state.firstSettingsVersion() && deliveries.deliveredTo() == topic.end()) {
+        if (needsNewStream() && deliveries.deliveredTo() == topic.end()) {
             if (!asked.isEmpty()) {
                 refuseUnstored();
             }
-            storeCursor(new CarrierCursor(environment.random().nextLong(), state.firstSettingsVersion(), topic.end()));
+            storeCursor(new CarrierCursor(
+                    CarrierMarks.newStream(topic.ref(), environment.random()),
+                    state.firstSettingsVersion(),
+                    topic.end()));
             deliveries = new Deliveries(cursor, courier);
         }
-        return cursor.lossVersion() == state.firstSettingsVersion();
+        return !needsNewStream();
+    }
+
+    private boolean needsNewStream() {
+        return cursor.lossVersion() != state.firstSettingsVersion() || deliveries.hasGap();
     }
 
     private void storeCursor(CarrierCursor changed) {
@@ -169,6 +243,7 @@ final class Carrier {
         long end = topic.end();
         // Each of these tells a producer that some records are stored.
         boolean awaitsMembers = RequestHandler.isRepeat(result) || result.overlaps();
+        arrival.addedByCopies = end > offset ? addedByCopies(Objects.requireNonNull(arrival.parts)) : 0;
         Waiter waiter = new Waiter(arrival, result, end);
         if (awaitsMembers) {
             stored.add(waiter);
@@ -179,12 +254,23 @@ final class Carrier {
                     release(arrival);
                     arrival.isConfirmed = true;
                     if (end > offset) {
-                        deliveries.add(offset, end, Objects.requireNonNull(arrival.parts));
+                        KeyedParts parts = Objects.requireNonNull(arrival.parts);
+                        deliveries.add(offset, end, parts.stamped(result.appendTime(), environment.batches()));
                     } else if (!awaitsMembers) {
                         arrival.answer(result);
                     }
                 },
                 () -> arrival.answer(Appended.without(Outcome.UNKNOWN)));
+    }
+
+    private int addedByCopies(KeyedParts parts) {
+        int bytes = 0;
+        for (KeyedParts.Part part : parts.parts()) {
+            String member = part.member().topic();
+            bytes += PART_HEADER_BYTES
+                    + (state.table().hasFeedFor(member) ? FeedBatch.bytesAdded(member, part.records()) : 0);
+        }
+        return bytes;
     }
 
     private void answerDelivered(long nowNanos) {
@@ -225,14 +311,7 @@ final class Carrier {
         Question(Arrival arrival, KeyedParts.Part part, long ticket, long mark) {
             this.arrival = arrival;
             this.part = part;
-            errand = new Carried.Errand(
-                    part.member().topic(),
-                    part.member().hash(),
-                    deliveries.stream,
-                    part.batch().length,
-                    ticket,
-                    mark,
-                    List.of());
+            errand = deliveries.errandFor(part.member(), part.batch().length, ticket, mark, List.of());
         }
 
         @Override

@@ -10,7 +10,10 @@ import io.cleave.server.kafka.common.Refusal;
 import io.cleave.server.kafka.memory.Limits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -48,6 +51,9 @@ public final class BatchChecker {
     private final List<Append> accepted;
     private int inflatableBytes;
 
+    /** By place among the accepted batches, for the compressed ones. */
+    private @Nullable Map<Integer, Integer> savedBytes;
+
     public BatchChecker(int expected) {
         this(expected, false, 0);
     }
@@ -63,6 +69,11 @@ public final class BatchChecker {
 
     public List<Append> accepted() {
         return accepted;
+    }
+
+    /** The bytes that compression saves in that batch. They are given only once, so that they are charged only once. */
+    int takeSavedBytes(int acceptedIndex) {
+        return savedBytes == null ? 0 : Objects.requireNonNullElse(savedBytes.remove(acceptedIndex), 0);
     }
 
     /** Frees the megabytes that it may have kept for inflating. It can go on checking afterwards. */
@@ -92,7 +103,12 @@ public final class BatchChecker {
                 return INFLATES_TOO_FAR;
             }
             CompressedFrames.requireOne(batch, records);
+            int saved = Batches.RECORDS + records.remaining() - batch.limit();
             accepted.add(describe(partition, createsTopic, transaction, batch, records));
+            if (saved > 0 && Batches.isCompressed(batch)) {
+                savedBytes = savedBytes == null ? new HashMap<>() : savedBytes;
+                savedBytes.put(accepted.size() - 1, saved);
+            }
             return null;
         } catch (MalformedException e) {
             return new Refusal(Errors.INVALID_RECORD, String.valueOf(e.getMessage()));
