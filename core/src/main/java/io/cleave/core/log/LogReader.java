@@ -50,4 +50,9 @@ public interface LogReader {
     default CompletableFuture<SoundEntries> soundEntries(long logId) {
         return CompletableFuture.completedFuture(SoundEntries.ALL);
     }
+
+    /** As {@link #firstKept}, and also past what had expired before a restore listed it again. */
+    default CompletableFuture<Long> firstLeft(long logId) {
+        return firstKept(logId);
+    }
 }

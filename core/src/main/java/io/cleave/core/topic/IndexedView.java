@@ -40,7 +40,7 @@ record IndexedView(
         if (deletedBefore == end) {
             return CompletableFuture.completedFuture(end);
         }
-        return startUnder(logs, logs::firstKept, deletedBefore);
+        return startUnder(logs, logs::firstLeft, deletedBefore);
     }
 
     @Override

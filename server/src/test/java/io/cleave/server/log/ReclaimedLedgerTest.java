@@ -2,15 +2,19 @@ package io.cleave.server.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.log.LogReader;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.ReclaimedEntryException;
 import io.cleave.server.log.builtin.read.EntryReader;
 import io.cleave.server.log.builtin.wire.Bookies;
 import io.cleave.server.log.builtin.wire.Envelope;
+import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Ledger;
+import io.cleave.server.log.chain.ReclaimedFronts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -102,6 +106,51 @@ class ReclaimedLedgerTest {
                 cluster.members.acceptLoss(node);
             }
             checkFails(read(cluster, log, restoredAt), LostEntryException.class);
+        }
+    }
+
+    @Test
+    void readersStartAfterWhatHasExpiredSinceTheBackup(@TempDir Path folder) throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = cluster.write(0).save(10);
+            cluster.newLogs().close(log.id).join();
+            ChainStore restored = cluster.chainsRestoredAt(
+                    cluster.members.beginEpoch().table().version());
+            restored.read(log.id).join();
+
+            for (long gone = 0; gone <= 10; gone++) {
+                assertThat(new ReclaimedFronts(
+                                        restored,
+                                        cluster.members::table,
+                                        new WithoutFront(gone, new ReclaimedEntryException(log.id, 0, List.of(0))))
+                                .firstLeft(log.id))
+                        .isCompletedWithValue(gone);
+            }
+            assertThat(new ReclaimedFronts(
+                                    restored,
+                                    cluster.members::table,
+                                    new WithoutFront(5, new IOException("a node is away")))
+                            .firstLeft(log.id))
+                    .isCompletedWithValue(0L);
+        }
+    }
+
+    private record WithoutFront(long entries, Exception failure) implements LogReader {
+        @Override
+        public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
+            return readEntry(logId, entry);
+        }
+
+        @Override
+        public CompletableFuture<byte[]> readEntry(long logId, long entry) {
+            return entry < entries
+                    ? CompletableFuture.failedFuture(failure)
+                    : CompletableFuture.completedFuture(new byte[0]);
+        }
+
+        @Override
+        public CompletableFuture<Long> firstKept(long logId) {
+            return CompletableFuture.completedFuture(0L);
         }
     }
 }

@@ -3,6 +3,7 @@ package io.cleave.server.kafka.fetch;
 import io.cleave.core.Clock;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.LogReader;
+import io.cleave.core.log.LostEntryException;
 import io.cleave.core.topic.AppendRecord;
 import io.cleave.core.topic.BatchPass;
 import io.cleave.core.topic.BatchPlace;
@@ -285,6 +286,10 @@ final class RecordReader {
                 if (Expired.caused(cause)) {
                     expired.add(topic);
                 } else {
+                    if (LostEntryException.costsRecords(cause)) {
+                        // After a restore it may have expired, which the topic's start shows.
+                        expired.add(topic);
+                    }
                     topic.unreadable();
                     full |= isLate() && ++lateFailures >= LATE_FAILURES;
                 }

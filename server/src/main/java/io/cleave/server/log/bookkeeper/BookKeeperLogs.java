@@ -18,6 +18,7 @@ import io.cleave.server.log.chain.ChainFollower;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.chain.LogStarts;
+import io.cleave.server.log.chain.ReclaimedFronts;
 import io.cleave.server.log.chain.WatchedChains;
 import io.cleave.server.log.retention.CopyReport;
 import io.cleave.server.log.retention.Expirer;
@@ -55,6 +56,7 @@ public final class BookKeeperLogs implements Logs, CoordinatorLogs {
     private final EventLoop readerThread = new DefaultEventLoop(new DefaultThreadFactory("log-reader", true));
     private final ReadHandles handles;
     private final ChainReader reader;
+    private final ReclaimedFronts reclaimed;
     private final LogCloser closer;
     private final CopyCounter copyCounter;
     private final WatchedChains everyChain;
@@ -77,6 +79,7 @@ public final class BookKeeperLogs implements Logs, CoordinatorLogs {
         chains = new ChainStore(store);
         handles = new ReadHandles(reading);
         instance = new InstanceCheck(chains, writing, wrong -> onWrongCluster.accept(wrong));
+        reclaimed = new ReclaimedFronts(chains, tables, this);
         reader = new ChainReader(
                 chains, tables, handles, instance, Loop.on(readerThread), budget, budget.newAllocator());
         closer = new LogCloser(chains, tables, this::recover);
@@ -157,6 +160,11 @@ public final class BookKeeperLogs implements Logs, CoordinatorLogs {
         return recent != null
                 ? CompletableFuture.completedFuture(recent)
                 : reader.read(logId, entry, ChainReader.Priority.RECORD, frame -> recordAt(frame, position));
+    }
+
+    @Override
+    public CompletableFuture<Long> firstLeft(long logId) {
+        return reclaimed.firstLeft(logId);
     }
 
     @Override

@@ -1,8 +1,6 @@
 package io.cleave.server.log.builtin;
 
-import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Sets;
-import io.cleave.core.Futures;
 import io.cleave.core.log.BackupMark;
 import io.cleave.core.log.DiskUsage;
 import io.cleave.core.log.ExpiryWish;
@@ -55,6 +53,7 @@ import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.DiskReplacement;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.chain.LogStarts;
+import io.cleave.server.log.chain.ReclaimedFronts;
 import io.cleave.server.log.chain.WatchedChains;
 import io.cleave.server.log.retention.CopyReport;
 import io.cleave.server.log.retention.Expirer;
@@ -94,6 +93,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     private final LogCloser closer;
     private final LatencyTotal writeLatency = new LatencyTotal();
     private final LogStarts starts;
+    private final ReclaimedFronts reclaimed;
     private final WatchedChains everyChain;
     private final CopyCensus census;
     private final RemainsSearch search;
@@ -140,6 +140,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
         this.reading = reading;
         budget = LogResources.of(config);
         starts = new LogStarts(chains, scheduler);
+        reclaimed = new ReclaimedFronts(chains, tables, this);
         reader = new EntryReader(chains, reading, budget.readsInFlight());
         reads = new LogReads(chains, reader, () -> newestWriter, budget);
         closer = new LogCloser(chains, tables, reading);
@@ -217,6 +218,11 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     @Override
     public CompletableFuture<Long> firstKept(long logId) {
         return starts.firstKept(logId);
+    }
+
+    @Override
+    public CompletableFuture<Long> firstLeft(long logId) {
+        return reclaimed.firstLeft(logId);
     }
 
     @Override
@@ -468,13 +474,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
 
     @Override
     public CompletableFuture<Map<Long, Long>> durableEnds() {
-        return chains.logIds()
-                .thenCompose(logIds -> Futures.all(
-                        logIds,
-                        logId -> chains.read(logId)
-                                .thenComposeAsync(chain -> DurableProbe.closely(chain, reading), reading.loop())
-                                .thenApply(end -> Map.entry(logId, end))))
-                .thenApply(ImmutableMap::copyOf);
+        return DurableProbe.ofAll(chains, reading);
     }
 
     private CompletableFuture<List<Ledger>> allLedgers() {

@@ -1,14 +1,17 @@
 package io.cleave.server.log.builtin.read;
 
+import com.google.common.collect.ImmutableMap;
 import io.cleave.core.Futures;
 import io.cleave.server.log.builtin.wire.BookieAnswer;
 import io.cleave.server.log.builtin.wire.Bookies;
 import io.cleave.server.log.builtin.wire.EntryIds;
 import io.cleave.server.log.chain.Chain;
+import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Ledger;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Learns how much of a log is durable from the stamps on its newest entries, without fencing it. */
@@ -36,8 +39,19 @@ public final class DurableProbe {
         return durable;
     }
 
+    /** By log id. */
+    public static CompletableFuture<Map<Long, Long>> ofAll(ChainStore chains, Bookies bookies) {
+        return chains.logIds()
+                .thenCompose(logIds -> Futures.all(
+                        logIds,
+                        logId -> chains.read(logId)
+                                .thenComposeAsync(chain -> closely(chain, bookies), bookies.loop())
+                                .thenApply(end -> Map.entry(logId, end))))
+                .thenApply(ImmutableMap::copyOf);
+    }
+
     /** As {@link #of}, but it leaves out only what was in flight with the newest entry, and fails if too few bookies answer. */
-    public static CompletableFuture<Long> closely(Chain chain, Bookies bookies) {
+    private static CompletableFuture<Long> closely(Chain chain, Bookies bookies) {
         if (chain.state() == Chain.State.CLOSED) {
             return CompletableFuture.completedFuture(chain.end());
         }
