@@ -12,3 +12,5 @@ Found by independent testing. One node had joined without its volume. The loss o
 
 **The test.** `GivenUpDisksTest.aDiskThatWasNotNamed…`. In the log's simulation, 11 of about 5,000 seeds then waited for good, because its operator named only the nodes that were waiting to join.
 It now also names one that the status asks for, if it has accepted a loss before and no entry is only on that disk.
+
+**What was run.** The tester's script passes.

@@ -11,3 +11,5 @@ Found by independent testing. Old ledgers expired between a backup and its resto
 **The cost.** At least one read of each such log in each process. The status still counts those ledgers as short of copies until they expire again.
 
 **The test.** `ReclaimedLedgerTest.readersStartAfter…`.
+
+**What was run.** The tester's script passes on the built-in engine.

@@ -13,3 +13,5 @@ Having every node that was declared stopped report would close that too, but mos
 **The cost.** One write to the store for each log of an ended epoch.
 
 **The test.** `GivenUpWriterTest.itReportsThough…`.
+
+**What was run.** The tester's script passes.
