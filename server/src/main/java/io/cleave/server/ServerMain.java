@@ -144,7 +144,7 @@ public final class ServerMain {
         }
         if (roles.contains(Role.NODE) || roles.contains(Role.COORDINATOR)) {
             ProcessContext process = connect(config, identity, audit);
-            tables = process.tables()::current;
+            tables = process.tables()::forLogins;
             monitor.add(samples -> {
                 samples.add(Metric.STORE_CONNECTED, process.store().isConnected());
                 samples.add(

@@ -7,6 +7,7 @@ import io.cleave.server.config.Config;
 import io.cleave.server.log.LogEngine;
 import io.cleave.server.store.Backup;
 import io.cleave.server.store.BackupFile;
+import io.cleave.server.store.BookKeeperMetadata;
 import io.cleave.server.store.NewEpoch;
 import io.cleave.server.store.Restoration;
 import io.cleave.server.store.Retirement;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -74,10 +76,17 @@ public final class TableCommands {
                             names = "--even-if-barred",
                             description =
                                     "Also saves a store that is retired or went back, which the cluster doesn't use.")
-                    boolean evenIfBarred) {
+                    boolean evenIfBarred,
+            @Option(
+                            names = "--store-stays",
+                            description =
+                                    "Declares that a store which also holds BookKeeper's metadata will keep its data and stay in use.")
+                    boolean storeStays) {
         try (StoreSession store = connect(config)) {
             Backup backup = BackupFile.save(
-                    file, LogEngine.chainsInBackups(), () -> take(store, Config.read(config), evenIfBarred));
+                    file,
+                    LogEngine.chainsInBackups(),
+                    () -> take(store, Config.read(config), evenIfBarred, storeStays));
             backup.markSaved(store, LogEngine.replaysOf(backup));
             return done("Saved table version %d of cluster %s. %s"
                     .formatted(
@@ -109,8 +118,10 @@ public final class TableCommands {
         }
     }
 
-    private static Backup take(StoreSession store, Config config, boolean evenIfBarred) {
-        Backup backup = Backup.take(store, evenIfBarred);
+    private static Backup take(StoreSession store, Config config, boolean evenIfBarred, boolean storeStays) {
+        Optional<BookKeeperMetadata> atRisk = storeStays ? Optional.empty() : BookKeeperMetadata.of(config);
+        Backup backup =
+                Backup.take(store, evenIfBarred, () -> atRisk.ifPresent(metadata -> metadata.checkOutlives(store)));
         if (!backup.running() && OwnMembers.storeIdOf(store, config).isEmpty()) {
             StockCopies.checkAgreeWith(backup, config);
         }
@@ -152,6 +163,8 @@ public final class TableCommands {
             try (StoreSession store = OwnMembers.require(connect(config), Config.read(config))) {
                 Restoration restoration =
                         new Restoration(store.repeatingLostCalls()).keeping(LogEngine.replaysOf(backup));
+                BookKeeperMetadata.of(Config.read(config))
+                        .ifPresent(metadata -> metadata.checkIsThereFor(backup, store));
                 if (since.acceptLoss) {
                     restoration.refusingSilentNodesBut(stopped.nodes);
                 }

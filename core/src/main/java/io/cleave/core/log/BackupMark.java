@@ -20,10 +20,11 @@ public record BackupMark(long tableVersion, long takenAtMs, List<Replayed> repla
     /**
      * The first entry of a log that age alone mustn't drop. A checkpoint is older than the records that follow it, and a
      * restore can't find those without it, so it stays until they have all reached the retention.
+     *
+     * @param ageMs how old the backup is known to be. Its date can't tell, since any clock may be wrong
      */
-    public long neededFrom(long logId, Retention retention, long nowMs) {
-        // A mark from far in the future mustn't keep the logs until then.
-        if (Math.abs(nowMs - takenAtMs) >= retention.ageMs()) {
+    public long neededFrom(long logId, Retention retention, long ageMs) {
+        if (ageMs >= retention.ageMs()) {
             return Long.MAX_VALUE;
         }
         return replays.stream()

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Answers the nodes' reports on quotas. Nodes send them to the lease holder, but nothing here is stored or needs the
@@ -35,15 +36,18 @@ public final class QuotaServer {
 
     private final Network network;
     private final Clock clock;
+    private final Predicate<Token> hasEnded;
     private final Map<Rate, RateAllocator> rates = new HashMap<>();
     private final Map<Incarnation, NodeClaims> claims = new HashMap<>();
     private final Givers givers = new Givers();
     private List<Token> tokens = List.of();
-    private Map<String, Quota> quotas = Map.of();
+    private Map<String, Token> byName = Map.of();
     private long countsNeededOfVersion;
     private long countsNeededSinceNanos;
 
-    public QuotaServer(Network network, Clock clock) {
+    /** @param hasEnded whether nobody can use a token any more, although the table lists it */
+    public QuotaServer(Network network, Clock clock, Predicate<Token> hasEnded) {
+        this.hasEnded = hasEnded;
         this.network = network;
         this.clock = clock;
     }
@@ -65,8 +69,8 @@ public final class QuotaServer {
     private void follow(Table table) {
         if (table.tokens() != tokens) {
             tokens = table.tokens();
-            quotas = new HashMap<>();
-            tokens.stream().filter(token -> !token.revoked()).forEach(token -> quotas.put(token.name(), token.quota()));
+            byName = new HashMap<>();
+            tokens.stream().filter(token -> !token.revoked()).forEach(token -> byName.put(token.name(), token));
             rates.entrySet().removeIf(rate -> rate.getValue().quota() != quotaOf(rate.getKey()));
             awaitCounts(table);
         }
@@ -78,7 +82,8 @@ public final class QuotaServer {
     }
 
     private long quotaOf(Rate rate) {
-        return quotas.getOrDefault(rate.token(), Quota.NONE).bytesPerSecond(rate.reads());
+        Token token = byName.get(rate.token());
+        return token == null ? Quota.UNLIMITED : token.quota().bytesPerSecond(rate.reads());
     }
 
     private Quotas.RateLimits limitsFor(Address node, Quotas.RateReport report) {
@@ -111,9 +116,13 @@ public final class QuotaServer {
         for (Quotas.TopicUsage usage : report.usages()) {
             long reserved = usage.topics() + usage.reserved();
             own.put(usage.token(), new Claim(usage.topics(), reserved));
-            long quota = quotas.getOrDefault(usage.token(), Quota.NONE).topics();
-            if ((usage.wanted() > 0 || usage.nearLimit()) && quota != Quota.UNLIMITED) {
-                Quotas.TopicGrant grant = grant(usage, quota, table);
+            Token token = byName.get(usage.token());
+            if ((usage.wanted() > 0 || usage.nearLimit())
+                    && token != null
+                    && token.quota().topics() != Quota.UNLIMITED) {
+                Quotas.TopicGrant grant = hasEnded.test(token)
+                        ? new Quotas.TopicGrant(usage.token(), usage.wanted(), Long.MAX_VALUE)
+                        : grant(usage, token.quota().topics(), table);
                 own.put(usage.token(), new Claim(usage.topics(), reserved + grant.permits()));
                 grants.add(grant);
             }

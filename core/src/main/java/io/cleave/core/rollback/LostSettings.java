@@ -55,6 +55,10 @@ public record LostSettings(long version, Retention retention, List<Token> tokens
                 gated || remembered.rounds().gated());
     }
 
+    public LostSettings withTokens(List<Token> others) {
+        return new LostSettings(version, retention, others, gated);
+    }
+
     /** The remembered tokens that are revoked, and that servers with a table of those present ones would accept. */
     public static List<Token> revocationsMissingFrom(List<Token> present, List<Token> remembered) {
         if (remembered.isEmpty()) {

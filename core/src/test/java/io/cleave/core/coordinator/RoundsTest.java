@@ -119,6 +119,15 @@ class RoundsTest {
         stage.runUntil(() -> droppable() == OLD_ENTRIES);
         assertThat(stage.wallMillis() - stage.backup.takenAtMs()).isLessThan(GRAIN_MS);
         assertThat(stage.overview().expiry().holdUps()).isEmpty();
+
+        // The next round needs a backup of its own.
+        stage.ask(new OperatorRequest.SetRetention(AGE_MS + 1, null, true, "ada"));
+        beginRound();
+        sweep(0, 1, 2);
+        stage.run(2 * AGE_MS);
+        assertThat(droppable()).isZero();
+        takeBackup();
+        stage.runUntil(() -> droppable() == OLD_ENTRIES);
     }
 
     @Test

@@ -34,6 +34,7 @@ final class QuotaCluster implements Clock {
     Table table;
     final Map<Address, Consumer<Quotas>> nodes = new HashMap<>();
     double loss;
+    boolean tokenHasEnded;
     private QuotaServer server;
     private final List<Delivery> inFlight = new ArrayList<>();
     private long nanos = 1;
@@ -65,7 +66,9 @@ final class QuotaCluster implements Clock {
 
     void replaceServer() {
         server = new QuotaServer(
-                (to, message) -> carry(() -> nodes.getOrDefault(to, lost -> {}).accept((Quotas) message)), this);
+                (to, message) -> carry(() -> nodes.getOrDefault(to, lost -> {}).accept((Quotas) message)),
+                this,
+                token -> tokenHasEnded);
     }
 
     Network networkOf(int node) {

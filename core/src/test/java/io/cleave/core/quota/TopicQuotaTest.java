@@ -68,6 +68,22 @@ class TopicQuotaTest {
         assertThat(created).hasSize(4 + 2);
     }
 
+    @Test
+    void aQuotaEndsWithItsTokenAndReturnsWithIt() {
+        start(1, 0);
+        tryFor(20_000, "t.before", 60);
+        assertThat(created).hasSize(QUOTA);
+
+        cluster.tokenHasEnded = true;
+        tryFor(2_000, "t.none", 0);
+        tryFor(20_000, "t.ended", 20);
+        assertThat(created).hasSize(QUOTA + 20);
+
+        cluster.tokenHasEnded = false;
+        tryFor(20_000, "t.back", 20);
+        assertThat(created).hasSize(QUOTA + 20);
+    }
+
     static IntStream seeds() {
         return IntStream.range(0, 20);
     }

@@ -21,7 +21,12 @@ public final class AdminServer implements AutoCloseable {
     private AdminServer(List<String> hostNames, Candidate candidate, Optional<Keys> keys, AuditLog audit) {
         routes = new Routes(candidate, keys);
         server = new HttpServer(
-                "admin", WORKERS, hostNames, keys, new Authorizer(keys, Optional.of(candidate::table), audit), routes);
+                "admin",
+                WORKERS,
+                hostNames,
+                keys,
+                new Authorizer(keys, Optional.of(candidate::tableForLogins), audit),
+                routes);
     }
 
     public static AdminServer start(Address address, Candidate candidate, Optional<Keys> keys) {

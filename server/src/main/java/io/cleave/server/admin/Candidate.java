@@ -24,6 +24,11 @@ public interface Candidate {
     /** The newest table that this process knows, which names the lease holder to forward to. */
     Table table();
 
+    /** What callers' tokens are checked against. */
+    default Table tableForLogins() {
+        return table();
+    }
+
     /**
      * Queues a task for the coordinator's thread.
      *

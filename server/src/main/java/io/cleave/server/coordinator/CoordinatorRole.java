@@ -28,6 +28,8 @@ import io.cleave.server.log.retention.CopyReport;
 import io.cleave.server.log.retention.ExpiryForecast;
 import io.cleave.server.metrics.Monitored;
 import io.cleave.server.metrics.Samples;
+import io.cleave.server.security.Keys;
+import io.cleave.server.security.TokenDirectory;
 import io.cleave.server.store.Lease;
 import io.cleave.server.store.StoreException;
 import io.cleave.server.store.TableReader;
@@ -105,7 +107,8 @@ public final class CoordinatorRole implements Candidate, Monitored, AutoCloseabl
         lease = new Lease(process.store(), process.peers().self().toString());
         takeover = new Takeover(process, founding);
         lostHolders = new LostHolderDetector(process.peers(), this::table, lease::holderHasGone);
-        quotas = new QuotaServer(process.peers(), SystemClock.INSTANCE);
+        Optional<Keys> keys = process.config().keys();
+        quotas = new QuotaServer(process.peers(), SystemClock.INSTANCE, token -> TokenDirectory.hasEnded(token, keys));
         groups = new GroupLister(process.peers(), this::table);
         lister = new TopicLister(
                 process.peers(), SystemClock.INSTANCE, this::table, process.tables()::refresh, listingThread);
@@ -192,6 +195,11 @@ public final class CoordinatorRole implements Candidate, Monitored, AutoCloseabl
         Term serving = term;
         Table heard = process.tables().current();
         return serving != null && serving.table().version() > heard.version() ? serving.table() : heard;
+    }
+
+    @Override
+    public Table tableForLogins() {
+        return process.tables().forLogins(table());
     }
 
     @Override

@@ -177,6 +177,16 @@ final class Takeover {
                 return Optional.empty();
             }
             pending = before.tableEpoch() > 0 ? carried.pending() : Optional.empty();
+            List<Change> instalment = new ArrayList<>(
+                    pending.map(each -> each.instalmentFor(before)).orElse(List.of()));
+            if (!instalment.isEmpty()) {
+                // No term begins, so no node is admitted before the last token is in the table.
+                LOG.info("the new epoch takes over {} later changes of tokens, and more follow", instalment.size());
+                instalment.add(new Change.Lead(self));
+                carried.applyInstalment(
+                        next(before, self, "took over changes of tokens", instalment), pending.orElseThrow());
+                return Optional.empty();
+            }
             settings = pending.map(each -> each.changesTo(before)).orElse(List.of());
             List<Change> changes = new ArrayList<>(settings);
             changes.add(new Change.Lead(self));

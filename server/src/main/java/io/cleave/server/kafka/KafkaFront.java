@@ -193,7 +193,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
 
     private static NodeAuthenticator authenticatorOf(ProcessContext context, Keys keys) {
         NodeAuthenticator authenticator = new NodeAuthenticator(
-                new TokenDirectory(keys, context.tables()::current),
+                new TokenDirectory(keys, context.tables()::forLogins),
                 context.tables()::refresh,
                 context.peers(),
                 context.audit());

@@ -1,10 +1,10 @@
 package io.cleave.server.peer;
 
 import io.cleave.common.HostNames;
-import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.ring.Address;
+import io.cleave.server.net.Greetings;
 import io.cleave.server.net.Handshake;
 import io.cleave.server.net.Hello;
 import io.cleave.server.net.PendingChannels;
@@ -18,11 +18,8 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -219,7 +216,7 @@ public final class Peers implements Network, AutoCloseable {
         IOException silence = null;
         for (InetAddress address : addressesOf(peer)) {
             try {
-                String id = clusterIdAt(peer, address);
+                String id = Greetings.clusterIdAt(peer, address, keys);
                 if (!id.isEmpty()) {
                     return id;
                 }
@@ -238,21 +235,6 @@ public final class Peers implements Network, AutoCloseable {
             return names.all(peer.host()).join();
         } catch (CompletionException e) {
             throw new IOException("no address has the name " + peer.host(), e);
-        }
-    }
-
-    private String clusterIdAt(Address peer, InetAddress address) throws IOException {
-        try (Socket socket = Keys.socketToMember(keys)) {
-            socket.connect(new InetSocketAddress(address, peer.port()), Transport.TIMEOUT_MS);
-            socket.setSoTimeout(2 * Transport.TIMEOUT_MS);
-            DataInputStream in = new DataInputStream(socket.getInputStream());
-            int length = in.readInt();
-            if (length < 0 || length > Hello.MAX_BYTES) {
-                throw new IOException(peer + " is not a Cleave process's peer port");
-            }
-            return Hello.parse(in.readNBytes(length)).clusterId();
-        } catch (MalformedException e) {
-            throw new IOException(peer + " can't be understood: " + e.getMessage(), e);
         }
     }
 

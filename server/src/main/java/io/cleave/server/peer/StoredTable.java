@@ -51,6 +51,11 @@ public final class StoredTable implements TableFeed.Source {
     }
 
     @Override
+    public Table forLogins(Table table) {
+        return verifier.forLogins(table);
+    }
+
+    @Override
     public boolean isTrusted() {
         return verifier.awaitChecked();
     }

@@ -56,6 +56,11 @@ public final class TableFeed implements AutoCloseable {
 
         /** Hears of each new table before the listeners do, and may block briefly. */
         default void remember(Table table) throws InterruptedException {}
+
+        /** What tokens are checked against while this is the newest table. Any thread may ask. */
+        default Table forLogins(Table table) {
+            return table;
+        }
     }
 
     private final Source store;
@@ -107,6 +112,15 @@ public final class TableFeed implements AutoCloseable {
 
     public Table current() {
         return current;
+    }
+
+    /** See {@link Source#forLogins}. */
+    public Table forLogins(Table newest) {
+        return store.forLogins(newest);
+    }
+
+    public Table forLogins() {
+        return forLogins(current());
     }
 
     /** Calls the listener now, and then with ever newer tables, perhaps skipping some. It must only hand them on. */

@@ -1,10 +1,10 @@
 package io.cleave.server.security;
 
-import io.cleave.server.util.Disk;
 import io.cleave.common.Credentials;
 import io.cleave.core.access.Right;
 import io.cleave.core.ring.Address;
 import io.cleave.server.util.ConfigException;
+import io.cleave.server.util.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

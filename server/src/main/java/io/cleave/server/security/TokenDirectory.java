@@ -36,6 +36,13 @@ public record TokenDirectory(Keys keys, Supplier<Table> tables) {
         return byDigest;
     }
 
+    /** Whether a token of the table has left the file that it came from, or security is off. Reads the file. */
+    public static boolean hasEnded(Token token, Optional<Keys> keys) {
+        return keys.isEmpty()
+                || (token.inFile()
+                        && withDigest(keys.get().fileTokens(), token.digest()).isEmpty());
+    }
+
     private static Optional<Token> withDigest(List<Token> tokens, String digest) {
         return tokens.stream().filter(token -> token.digest().equals(digest)).findFirst();
     }

@@ -31,15 +31,16 @@ public record Backup(long takenAtMs, boolean running, Snapshot table, List<Znode
     public record Znode(String path, byte[] data) {}
 
     public static Backup take(StoreSession session) {
-        return take(session, false);
+        return take(session, false, () -> {});
     }
 
     /**
      * Reads until the table and the store's record are the same before and after, so that the chains go with them.
      *
      * @param evenIfBarred whether an operator wants this very copy, although the cluster doesn't use it
+     * @param checkMayBeComplete throws if a stopped cluster mustn't be backed up. The store hasn't been marked by then
      */
-    public static Backup take(StoreSession session, boolean evenIfBarred) {
+    public static Backup take(StoreSession session, boolean evenIfBarred, Runnable checkMayBeComplete) {
         Layout layout = new Layout(session.root());
         TableReader reader = new TableReader(session);
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
@@ -50,7 +51,10 @@ public record Backup(long takenAtMs, boolean running, Snapshot table, List<Znode
                 throw new StoreException("a fork of this store is unfinished; start a coordinator of the new cluster");
             }
             boolean running = session.call(client -> client.exists(layout.lease(), false)) != null
-                    || !stillRunning(table.snapshot()).isEmpty();
+                    || !RunningProcesses.of(table.snapshot(), session.keys()).isEmpty();
+            if (!running) {
+                checkMayBeComplete.run();
+            }
             markIfFirst(session, table);
             List<String> own = session.ownNodes();
             List<Znode> others = session.call(client -> readOthers(client, layout, own));
@@ -137,25 +141,6 @@ public record Backup(long takenAtMs, boolean running, Snapshot table, List<Znode
                 .map(Znode::data)
                 .findFirst()
                 .orElse(new byte[0]));
-    }
-
-    static void checkStopped(Snapshot table) {
-        List<Address> running = stillRunning(table);
-        if (!running.isEmpty()) {
-            throw new StoreException("stop every node and coordinator first; these still listen: " + running);
-        }
-    }
-
-    /** The peer ports of the table's nodes and leader at which something listens. */
-    private static List<Address> stillRunning(Snapshot table) {
-        return Stream.concat(
-                        Stream.of(table.leader().peer()),
-                        table.members().stream().map(member -> member.info().peer()))
-                .distinct()
-                .toList()
-                .parallelStream()
-                .filter(Backup::listens)
-                .toList();
     }
 
     static boolean listens(Address address) {

@@ -2,6 +2,7 @@ package io.cleave.server.store;
 
 import com.google.common.collect.Lists;
 import io.cleave.core.log.BackupMark;
+import io.cleave.core.ring.Address;
 import io.cleave.core.rollback.EpochChange;
 import io.cleave.core.rollback.SilentNodes;
 import io.cleave.core.rollback.TableMark;
@@ -54,7 +55,10 @@ public final class Restoration {
     }
 
     void checkStopped(Snapshot table) {
-        Backup.checkStopped(table);
+        List<Address> running = RunningProcesses.of(table, session.keys());
+        if (!running.isEmpty()) {
+            throw new StoreException("stop every node and coordinator first; these still listen: " + running);
+        }
         declaredStopped
                 .flatMap(stopped -> SilentNodes.objection(PortProbe.notStopped(SilentNodes.among(table, stopped))))
                 .ifPresent(why -> {

@@ -118,6 +118,10 @@ public class StoreSession implements AutoCloseable {
         closing.start();
     }
 
+    Optional<Keys> keys() {
+        return keys;
+    }
+
     public StoreTrust trust() {
         return trust;
     }

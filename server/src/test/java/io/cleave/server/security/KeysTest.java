@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,6 +31,17 @@ class KeysTest {
         file = folder.addHost("127.0.0.1").resolve(Keys.TOKENS);
         keys = new TokenDirectory(new Keys(folder.serverFolder("127.0.0.1")), () -> Table.UNSEEDED);
         token = folder.credentials(Right.CLIENT).token();
+    }
+
+    @Test
+    void aTokenEndsWhenItLeavesTheFileOrSecurityIsOff() {
+        Optional<Keys> own = Optional.of(keys.keys());
+        Token listed = keys.valid().values().iterator().next();
+
+        assertThat(TokenDirectory.hasEnded(listed, own)).isFalse();
+        assertThat(TokenDirectory.hasEnded(listed, Optional.empty())).isTrue();
+        assertThat(TokenDirectory.hasEnded(Token.fromFile("gone", Right.CLIENT, "a".repeat(64)), own))
+                .isTrue();
     }
 
     @Test

@@ -5,13 +5,21 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cleave.core.log.BackupMark;
+import io.cleave.core.ring.Address;
 import io.cleave.core.rollback.TableMark;
+import io.cleave.core.table.Change;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Leader;
 import io.cleave.server.log.LogEngine;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Ledger;
+import io.cleave.server.net.Hello;
 import io.cleave.server.util.Disk;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -54,7 +62,7 @@ class BackupTest {
                 record -> record.retiredFor(new StoreLocation(session.location().members(), "/new")));
 
         assertRefused(session, "store.root=/new");
-        assertThat(Backup.take(session, true).table().version()).isEqualTo(3);
+        assertThat(Backup.take(session, true, () -> {}).table().version()).isEqualTo(3);
     }
 
     @Test
@@ -146,6 +154,65 @@ class BackupTest {
         new NewEpoch(session, 10).fork("cluster", "staging");
 
         assertThat(session.ownNodes()).doesNotContain(new Layout("/good").newestBackup());
+    }
+
+    @Test
+    void aStoreThatHoldsBookKeepersMetadataIsNeitherGivenUpNorReplacedByAnEmptyOne() throws Exception {
+        StoreSession session = filled("/shared", "cluster", 3);
+        session.current().delete(new Layout("/shared").lease(), -1);
+        session.current().multi(List.of(session.creation(new Layout("/shared").bookKeeper(), new byte[] {1})));
+        BookKeeperMetadata here = metadataAt(store.members());
+        Backup backup = Backup.take(session, false, () -> here.checkOutlives(session));
+        assertThatThrownBy(() -> here.checkIsThereFor(backup, session)).hasMessageContaining("lacks the metadata");
+        metadataAt("127.0.0.1:1").checkIsThereFor(backup, session);
+
+        session.createPath("/ledgers/LAYOUT");
+        session.createPath("/ledgers/INSTANCEID");
+        assertThatThrownBy(() -> here.checkIsThereFor(backup, session)).hasMessageContaining("lacks the metadata");
+        session.current().setData("/ledgers/INSTANCEID", new byte[] {1}, -1);
+        here.checkIsThereFor(backup, session);
+
+        Backup.forgetNewest(session);
+        assertThatThrownBy(() -> Backup.take(session, false, () -> here.checkOutlives(session)))
+                .hasMessageContaining("--store-stays");
+        assertThat(new ChainStore(session).newestBackup().join()).isEqualTo(BackupMark.NONE);
+    }
+
+    private BookKeeperMetadata metadataAt(String server) {
+        return BookKeeperMetadata.of(store.configOf(
+                        1,
+                        Map.of("log.engine", "bookkeeper", "bookkeeper.metadata.uri", "zk://" + server + "/ledgers")))
+                .orElseThrow();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cluster", "", "another"})
+    void onlyAListenerThatNamesAnotherClusterCountsAsStopped(String named) throws Exception {
+        try (ServerSocket port = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+            Address at = new Address(port.getInetAddress().getHostAddress(), port.getLocalPort());
+            new Thread(() -> greet(port, new Hello(named, at, Hello.ANYBODY).toBytes())).start();
+            StoreSession session = filled("/listening", "cluster", 3);
+            session.current().delete(new Layout("/listening").lease(), -1);
+            long fence = Backup.take(session).table().leader().fence();
+            new TableWriter(session)
+                    .write(Commits.commit(4, fence, new Change.Lead(new Leader(fence, "last", at, at))));
+
+            assertThat(Backup.take(session).running()).isEqualTo(!named.equals("another"));
+        }
+    }
+
+    private static void greet(ServerSocket port, byte[] hello) {
+        while (!port.isClosed()) {
+            try (Socket caller = port.accept()) {
+                caller.getOutputStream()
+                        .write(ByteBuffer.allocate(Integer.BYTES + hello.length)
+                                .putInt(hello.length)
+                                .put(hello)
+                                .array());
+            } catch (IOException gone) {
+                // A probe hangs up at once.
+            }
+        }
     }
 
     private void assertRefused(StoreSession session, String why) {

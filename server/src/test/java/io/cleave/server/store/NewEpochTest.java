@@ -4,7 +4,9 @@ import static io.cleave.server.store.LocalEnsemble.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cleave.core.access.Quota;
 import io.cleave.core.access.Right;
+import io.cleave.core.access.Scope;
 import io.cleave.core.access.Token;
 import io.cleave.core.format.Formats;
 import io.cleave.core.ring.Address;
@@ -29,6 +31,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -111,6 +115,77 @@ class NewEpochTest {
                 first, new Lease(store.connect(), "holder").take().orElseThrow());
         assertThat(carried.applyWith(lead, early)).isEqualTo(TableWriter.Verdict.OUTDATED_VERSION);
         assertThat(carried.applyWith(lead, whole)).isEqualTo(TableWriter.Verdict.COMMITTED);
+    }
+
+    @Test
+    void changesOfTokensThatFillSeveralCommitsAreAllTakenOver() throws Exception {
+        List<Token> tokens = IntStream.range(0, 4096)
+                .mapToObj(n -> new Token(
+                        "tenant-" + n,
+                        Right.CLIENT,
+                        "%064x".formatted(n),
+                        Scope.under("x".repeat(200) + n),
+                        Quota.NONE,
+                        false,
+                        false))
+                .toList();
+        Table lost = new Table(stored().apply(Commits.lead(2, 1)).snapshot().withTokens(tokens));
+        new NewEpoch(tool, SKIPPED).acceptLoss();
+        check(0, lost);
+        CarriedSettings carried = new CarriedSettings(tool);
+        Lease lease = new Lease(tool, "holder");
+
+        for (int commits = 0; commits < 20 && carried.pending().isPresent(); commits++) {
+            CarriedSettings.Pending pending = carried.pending().orElseThrow();
+            Table before = stored();
+            long fence = lease.take().orElseThrow();
+            List<Change> instalment = pending.instalmentFor(before);
+            List<Change> changes = instalment.isEmpty() ? pending.changesTo(before) : instalment;
+            Commit commit = new Commit(
+                    before.version() + 1,
+                    before.ringVersion(),
+                    fence,
+                    fence,
+                    0,
+                    "test",
+                    "a test",
+                    Stream.concat(changes.stream(), Commits.lead(0, fence).changes().stream())
+                            .toList());
+            assertThat(
+                            instalment.isEmpty()
+                                    ? carried.applyWith(commit, pending)
+                                    : carried.applyInstalment(commit, pending))
+                    .isEqualTo(TableWriter.Verdict.COMMITTED);
+            lease.release(fence);
+        }
+
+        assertThat(carried.pending()).isEmpty();
+        assertThat(stored().tokens().size()).isEqualTo(tokens.size());
+        assertThat(stored().tokens()).isEqualTo(tokens);
+    }
+
+    @Test
+    void loginsGoNeitherByAnEpochsFirstTableNorByAFileThatListsARevokedToken() throws Exception {
+        Token revoked = Token.fromFile("leaver", Right.OPERATOR, "a".repeat(64)).asRevoked();
+        Path data = Files.createDirectories(folder.resolve("node"));
+        Disk.save(
+                data.resolve("last-settings"),
+                Formats.SNAPSHOT,
+                stored().snapshot().withTokens(List.of(revoked)));
+        Table first = new Table(new NewEpoch(tool, SKIPPED).acceptLoss());
+        Config config = new Config(
+                Map.of("roles", "coordinator", "data.dir", data.toString(), "store.members", store.members()));
+        try (StoreSession session = new StoreSession(config, () -> CLUSTER);
+                MarkFile marks = new MarkFile(data);
+                StoreVerifier verifier = verifier(config, session, marks, CLUSTER)) {
+            assertThat(verifier.forLogins(Table.UNSEEDED).tokens()).containsExactly(revoked);
+            await().until(verifier.start()::awaitChecked);
+
+            assertThat(verifier.forLogins(first).version()).isZero();
+            Table led = first.apply(Commits.leadAfter(first, 100));
+            assertThat(verifier.forLogins(led).version()).isEqualTo(led.version());
+            assertThat(verifier.forLogins(led).tokens()).containsExactly(revoked);
+        }
     }
 
     @Test

@@ -202,7 +202,7 @@ final class ChainWriter implements Logs.Writer {
                         chain -> {
                             stopUnlessWriting(chain);
                             long id = nextLedgerId();
-                            return client.create(logId(), id)
+                            return client.create(logId(), id, tables.get().tableEpoch() > 0)
                                     .thenCompose(handle -> client.firstNote(handle, id)
                                             .thenApply(note -> new Created(
                                                     new Ledger(

@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import org.apache.bookkeeper.client.api.WriteAdvHandle;
 import org.apache.bookkeeper.client.api.WriteHandle;
 import org.jspecify.annotations.Nullable;
 
@@ -89,9 +90,16 @@ final class LedgerAppender {
             int bytes = frame.readableBytes();
             bytesSent += bytes;
             bytesInFlight += bytes;
-            var unused = handle.appendAsync(frame)
+            var unused = append(entry, frame)
                     .whenCompleteAsync((id, error) -> answered(entry, bytes, error), context.loop());
         }
+    }
+
+    /** Whoever numbers a ledger must number its entries too. */
+    private CompletableFuture<Long> append(long entry, ByteBuf frame) {
+        return handle instanceof WriteAdvHandle numbered
+                ? numbered.writeAsync(entry - ledger.first(), frame)
+                : handle.appendAsync(frame);
     }
 
     /** So that a later entry needn't wait for the metadata store, which may be away by then. */

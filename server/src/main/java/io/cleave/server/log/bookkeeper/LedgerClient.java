@@ -8,6 +8,7 @@ import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.util.IntervalLimiter;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -18,12 +19,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.client.BookKeeperAdmin;
+import org.apache.bookkeeper.client.api.CreateBuilder;
 import org.apache.bookkeeper.client.api.DigestType;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.client.api.LedgersIterator;
@@ -64,6 +67,7 @@ public final class LedgerClient implements AutoCloseable {
     private final Supplier<String> clusterId;
     private final CompletableFuture<BookKeeper> connected = new CompletableFuture<>();
     private final CountDownLatch closed = new CountDownLatch(1);
+    private final AtomicLong ownNumbers = new AtomicLong(new SecureRandom().nextLong(1L << 61, 1L << 62));
     private final BookieConnections connections = new BookieConnections();
     private final IntervalLimiter complaints = new IntervalLimiter(Duration.ofSeconds(10));
 
@@ -87,28 +91,41 @@ public final class LedgerClient implements AutoCloseable {
         return uri;
     }
 
-    /** @param ledgerId Cleave's own id for the new ledger */
-    CompletableFuture<WriteHandle> create(long logId, long ledgerId) {
-        return call(
-                "create a ledger",
-                client -> client.newCreateLedgerOp()
-                        .withEnsembleSize(Ledger.COPIES)
-                        .withWriteQuorumSize(Ledger.COPIES)
-                        .withAckQuorumSize(Ledger.quorum(Ledger.COPIES))
-                        .withDigestType(DigestType.CRC32C)
-                        .withPassword(password(ledgerId))
-                        .withCustomMetadata(Map.of(
-                                "application",
-                                bytes("cleave"),
-                                CLUSTER_KEY,
-                                bytes(clusterId.get()),
-                                "cleave.log",
-                                bytes(Incarnation.ofLog(logId).toString()),
-                                LedgerEnd.UNCHECKED_KEY,
-                                bytes(""),
-                                LEDGER_KEY,
-                                bytes(Long.toString(ledgerId))))
-                        .execute());
+    /**
+     * @param ledgerId Cleave's own id for the new ledger
+     * @param afterLoss whether the store has ever gone back. BookKeeper's counter may have gone back with it, while the
+     *     bookies still hold ledgers with its next numbers, so the number then comes from far beyond that counter
+     */
+    CompletableFuture<WriteHandle> create(long logId, long ledgerId, boolean afterLoss) {
+        return call("create a ledger", client -> {
+            CreateBuilder creation = creation(client, logId, ledgerId);
+            return afterLoss
+                    ? creation.makeAdv()
+                            .withLedgerId(ownNumbers.incrementAndGet())
+                            .execute()
+                            .thenApply(WriteHandle.class::cast)
+                    : creation.execute();
+        });
+    }
+
+    private CreateBuilder creation(BookKeeper client, long logId, long ledgerId) {
+        return client.newCreateLedgerOp()
+                .withEnsembleSize(Ledger.COPIES)
+                .withWriteQuorumSize(Ledger.COPIES)
+                .withAckQuorumSize(Ledger.quorum(Ledger.COPIES))
+                .withDigestType(DigestType.CRC32C)
+                .withPassword(password(ledgerId))
+                .withCustomMetadata(Map.of(
+                        "application",
+                        bytes("cleave"),
+                        CLUSTER_KEY,
+                        bytes(clusterId.get()),
+                        "cleave.log",
+                        bytes(Incarnation.ofLog(logId).toString()),
+                        LedgerEnd.UNCHECKED_KEY,
+                        bytes(""),
+                        LEDGER_KEY,
+                        bytes(Long.toString(ledgerId))));
     }
 
     /** Connects to a new ledger's bookies first, so that its first entries needn't wait for another note. */

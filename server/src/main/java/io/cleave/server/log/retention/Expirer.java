@@ -70,7 +70,8 @@ public final class Expirer {
         Set<Integer> withOlderLogs = new HashSet<>();
         Map<Integer, Map<Long, Chain>> removable = new HashMap<>();
         Map<Long, Long> wantedBelow = new HashMap<>();
-        BackupMark backup = null;
+        BackupMark backup = scheduler.await(chains.recentBackup());
+        long backupAgeMs = ages.ageMsOf(backup);
         for (long logId : survey.logIds()) {
             Incarnation writer = Incarnation.ofLog(logId);
             boolean blocksLaterLogs = true;
@@ -80,8 +81,7 @@ public final class Expirer {
                         chains.update(logId, chain -> ages.raise(logId, chain).checkpointed(checkpoint)));
                 long released = table.rounds().droppableBelow(logId);
                 if (!withoutOld(left, writer, table, released).equals(left)) {
-                    backup = backup == null ? scheduler.await(chains.recentBackup()) : backup;
-                    long below = Math.min(released, backup.neededFrom(logId, table.retention(), survey.storeMillis()));
+                    long below = Math.min(released, backup.neededFrom(logId, table.retention(), backupAgeMs));
                     left = fence.drop(logId, chain -> withoutOld(chain, writer, table, below))
                             .orElse(left);
                 }

@@ -1,6 +1,7 @@
 package io.cleave.server.log.retention;
 
 import io.cleave.core.Clock;
+import io.cleave.core.log.BackupMark;
 import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Ledger;
@@ -19,6 +20,9 @@ final class LedgerAges {
 
     /** By log and ledger, a point in the counted time by which that ledger had ended. */
     private final Map<Long, Map<Long, Long>> endedByNanos = new HashMap<>();
+
+    private BackupMark backup = BackupMark.NONE;
+    private long backedUpByNanos;
 
     private long countedNanos;
     private long tickedAtNanos;
@@ -46,15 +50,31 @@ final class LedgerAges {
                 TimeUnit.NANOSECONDS.toMillis(countedNanos - known.getOrDefault(ledger.id(), countedNanos))));
     }
 
+    /** A backup is at least as old as this process has known it, and as any noted ledger that began after it. */
+    long ageMsOf(BackupMark newest) {
+        if (!newest.equals(backup)) {
+            backup = newest;
+            backedUpByNanos = now();
+        }
+        return TimeUnit.NANOSECONDS.toMillis(countedNanos - backedUpByNanos);
+    }
+
+    private long now() {
+        return countedNanos + clock.nanos() - tickedAtNanos;
+    }
+
     /** Takes a chain that has already been read from the store. */
     void note(long logId, Chain chain) {
-        long now = countedNanos + clock.nanos() - tickedAtNanos;
+        long now = now();
         Map<Long, Long> before = endedByNanos.getOrDefault(logId, Map.of());
         Map<Long, Long> after = new HashMap<>();
         for (Ledger ledger : chain.ledgers()) {
             if (!ledger.isOpen()) {
                 long endedBy = now - TimeUnit.MILLISECONDS.toNanos(ledger.ageMs());
                 after.put(ledger.id(), Math.min(endedBy, before.getOrDefault(ledger.id(), endedBy)));
+                if (ledger.id() >= Ledger.id(backup.tableVersion() + 1, Ledger.writer(ledger.id()), 0)) {
+                    backedUpByNanos = Math.min(backedUpByNanos, endedBy);
+                }
             }
         }
         endedByNanos.put(logId, after);

@@ -6,6 +6,7 @@ import io.cleave.core.rollback.EpochChange;
 import io.cleave.core.rollback.LostSettings;
 import io.cleave.core.rollback.PossibleHolders;
 import io.cleave.core.table.Snapshot;
+import io.cleave.core.table.Table;
 import io.cleave.server.util.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -88,6 +89,17 @@ public final class SettingsFile implements AutoCloseable {
     /** Those that the last table that was seen lacks. */
     List<Token> lostRevocations() {
         return lostRevocations;
+    }
+
+    /** That table, which may be the unseeded one, with the revocations that are remembered of this cluster. */
+    synchronized Table withRevocations(Table table, String clusterId) {
+        if (latest == null
+                || !latest.clusterId().equals(clusterId)
+                || latest.tokens().equals(table.tokens())) {
+            return table;
+        }
+        List<Token> lost = LostSettings.revocationsMissingFrom(table.tokens(), latest.tokens());
+        return lost.isEmpty() ? table : new Table(withRevoked(table.snapshot(), lost));
     }
 
     synchronized void saw(Snapshot seen, long epochBeganAt) {

@@ -132,6 +132,15 @@ public final class StoreVerifier implements AutoCloseable {
         }
     }
 
+    /**
+     * The table to check tokens against. An epoch's first table counts as none, since it has the tokens of a backup or a
+     * snapshot, and what this process remembers as revoked stays so. Any thread may ask.
+     */
+    public Table forLogins(Table current) {
+        boolean awaitsSettings = current.tableEpoch() > 0 && current.version() <= trust.epochBeganAt();
+        return settings.withRevocations(awaitsSettings ? Table.UNSEEDED : current, clusterId.get());
+    }
+
     /** The tokens that this process remembers as revoked, and that its table would accept. Any thread may ask. */
     public List<Token> lostRevocations() {
         return settings.lostRevocations();

@@ -37,6 +37,8 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real bookies and a real store, with each of retention's passes made by hand. */
 class RetentionTest {
@@ -95,14 +97,19 @@ class RetentionTest {
         assertExpired(logs, log, second.first() - 1);
     }
 
-    @Test
-    void theNewestBackupsCheckpointStaysUntilTheRecordsAfterItHaveReachedTheRetention() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {0, -30, 30})
+    void theNewestBackupsCheckpointStaysUntilTheRecordsAfterItHaveReachedTheRetention(int daysWrong) throws Exception {
         WrittenLog log = closedLog();
         cluster.members.retain(Retention.DEFAULT);
         Expirer expirer = weekly();
         expirer.expire(cluster.members::table);
-        long takenAtMs = System.currentTimeMillis() + Duration.ofDays(2).toMillis();
-        cluster.markBackup(new BackupMark(1, takenAtMs, List.of(new BackupMark.Replayed(log.id, 0))));
+        skipped = cluster.storeClockError = Duration.ofDays(2);
+        long takenAtMs =
+                System.currentTimeMillis() + Duration.ofDays(2L + daysWrong).toMillis();
+        cluster.markBackup(new BackupMark(
+                cluster.members.table().version(), takenAtMs, List.of(new BackupMark.Replayed(log.id, 0))));
+        expirer.expire(cluster.members::table);
 
         skipped = cluster.storeClockError = Duration.ofDays(8);
         expirer.expire(cluster.members::table);
@@ -111,6 +118,25 @@ class RetentionTest {
 
         skipped = cluster.storeClockError = Duration.ofDays(10);
         expirer.expire(cluster.members::table);
+        assertExpired(cluster.newLogs(), log, log.appended - 1);
+    }
+
+    @Test
+    void aKeeperThatRestartsLearnsTheBackupsAgeFromLedgersThatBeganAfterIt() throws Exception {
+        WrittenLog log = closedLog();
+        cluster.markBackup(
+                new BackupMark(cluster.members.table().version(), 1, List.of(new BackupMark.Replayed(log.id, 0))));
+        cluster.members.rejoin(0);
+        closedLog();
+        cluster.members.retain(Retention.DEFAULT);
+
+        for (int days = 3; days <= 9; days += 3) {
+            log.checkReadable(cluster.newLogs(), log.appended);
+            Expirer restarted = weekly();
+            restarted.expire(cluster.members::table);
+            skipped = cluster.storeClockError = Duration.ofDays(days);
+            restarted.expire(cluster.members::table);
+        }
         assertExpired(cluster.newLogs(), log, log.appended - 1);
     }
 
