@@ -27,8 +27,11 @@ public final class BookKeeperMetadata {
 
     /** Empty on the built-in engine. */
     public static Optional<BookKeeperMetadata> of(Config config) {
+        if (config.logEngine() != EngineKind.BOOKKEEPER) {
+            return Optional.empty();
+        }
         Matcher uri = URI.matcher(config.text(Setting.BOOKKEEPER_URI));
-        return config.logEngine() == EngineKind.BOOKKEEPER && uri.matches()
+        return uri.matches()
                 ? Optional.of(new BookKeeperMetadata(List.of(uri.group(1).split(";", -1)), uri.group(2)))
                 : Optional.empty();
     }

@@ -161,6 +161,7 @@ class BackupTest {
         StoreSession session = filled("/shared", "cluster", 3);
         session.current().delete(new Layout("/shared").lease(), -1);
         session.current().multi(List.of(session.creation(new Layout("/shared").bookKeeper(), new byte[] {1})));
+        assertThat(BookKeeperMetadata.of(store.configOf(1, Map.of()))).isEmpty();
         BookKeeperMetadata here = metadataAt(store.members());
         Backup backup = Backup.take(session, false, () -> here.checkOutlives(session));
         assertThatThrownBy(() -> here.checkIsThereFor(backup, session)).hasMessageContaining("lacks the metadata");
