@@ -79,9 +79,21 @@ public sealed interface Control extends Message {
      * @param caughtUp whether so little is left that cutover may be committed
      * @param failedReads for an heir, how often it has failed to read the logs that it still needs
      * @param lackingBytes about what the partition takes, if its heir has found that it has no memory for it
+     * @param failure why an heir's last read of a log that it still needs has failed, or nothing
      */
     record CopyProgress(
-            long partition, long copied, long steps, boolean caughtUp, long failedReads, long lackingBytes) {
+            long partition,
+            long copied,
+            long steps,
+            boolean caughtUp,
+            long failedReads,
+            long lackingBytes,
+            String failure) {
+        public CopyProgress(
+                long partition, long copied, long steps, boolean caughtUp, long failedReads, long lackingBytes) {
+            this(partition, copied, steps, caughtUp, failedReads, lackingBytes, "");
+        }
+
         public CopyProgress(long partition, long copied, long steps, boolean caughtUp) {
             this(partition, copied, steps, caughtUp, 0, 0);
         }
@@ -125,6 +137,9 @@ public sealed interface Control extends Message {
 
     /** Sent with each heartbeat by a node that joined before the table could hold its zone, once it can. */
     record InZone(Incarnation from, String zone) implements Control {}
+
+    /** From format level 5 on, the owner of that name's hash repeats it until the table's notes agree. */
+    record CarrierNews(String name, int partitions) implements Control {}
 
     /**
      * Asks a node to move old copies from its disk to another's. It is repeated for as long as that is wanted, and needs no

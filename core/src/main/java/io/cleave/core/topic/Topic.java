@@ -235,12 +235,29 @@ public final class Topic implements RingItem {
     }
 
     public TopicView view() {
-        return archive == null ? indexedView(deletedBefore) : keptView();
+        return viewFrom(deletedBefore);
+    }
+
+    /** With the deleted records that are still {@linkplain #heldFrom held}. */
+    public TopicView heldView() {
+        return viewFrom(heldFrom());
+    }
+
+    private TopicView viewFrom(long start) {
+        if (archive == null) {
+            return indexedView(start);
+        }
+        return new KeptView(indexedView(start), archive.archivedTo() <= start ? archive.withoutSegments() : archive);
+    }
+
+    /** From here on a kept topic keeps its records. It is before the start while deleted ones have yet to be delivered. */
+    public long heldFrom() {
+        return family == null ? deletedBefore : Math.min(deletedBefore, family.deliveredTo());
     }
 
     /** As it is kept, or as it would be if it were kept from now on. */
     public KeptView keptView() {
-        return new KeptView(indexedView(deletedBefore), archive == null ? Archive.empty(0) : archive);
+        return new KeptView(indexedView(heldFrom()), archive == null ? Archive.empty(0) : archive);
     }
 
     public @Nullable Archive archive() {
@@ -249,12 +266,12 @@ public final class Topic implements RingItem {
 
     /** The topic must then be written whole. */
     public void keepWith(@Nullable Archive changed) {
-        archive = changed != null && changed.archivedTo() <= deletedBefore ? changed.withoutSegments() : changed;
+        archive = changed != null && changed.archivedTo() <= heldFrom() ? changed.withoutSegments() : changed;
     }
 
     /** Whether its index leads to every record that it has. */
     public boolean canDoWithoutArchive() {
-        return archive == null || archive.archivedTo() <= deletedBefore;
+        return archive == null || archive.archivedTo() <= heldFrom();
     }
 
     /** Where deletions and its own retention have put its start. */
@@ -269,10 +286,10 @@ public final class Topic implements RingItem {
 
     /** About how many bytes it keeps from expiry. */
     public long keptBytes() {
-        return archive == null ? 0 : archive.bytes() + archive.tailBytesFrom(deletedBefore, end, bytesAppended);
+        return archive == null ? 0 : archive.bytes() + archive.tailBytesFrom(heldFrom(), end, bytesAppended);
     }
 
-    private IndexedView indexedView(long start) {
+    IndexedView indexedView(long start) {
         TopicTransactions transactions = transactions();
         return new IndexedView(
                 hash,
@@ -284,11 +301,6 @@ public final class Topic implements RingItem {
                 index.copyOfPointers(),
                 stableFrom(start),
                 transactions == null ? AbortIndex.NONE : transactions.abortIndex(hash));
-    }
-
-    /** With the deleted records too, for as long as they are in the logs. */
-    public TopicView untrimmedView() {
-        return indexedView(0);
     }
 
     public long end() {
@@ -337,6 +349,7 @@ public final class Topic implements RingItem {
     /** The topic must then be written whole. */
     public void moveCursor(CarrierCursor moved) {
         family = moved;
+        keepWith(archive);
     }
 
     public TopicSettings settings() {
@@ -373,50 +386,6 @@ public final class Topic implements RingItem {
         ages = start == end ? null : ages;
         keepWith(archive);
         return true;
-    }
-
-    /**
-     * Moves the start back to the oldest record that the logs still have, if a misread size limit may have moved it. Nothing
-     * holds a kept topic's deleted records. Says whether the start has moved. The topic must then be written whole.
-     */
-    public boolean undelete() {
-        if (deletedBefore == 0 || archive != null || !settings.hasAmbiguousSizeLimit()) {
-            return false;
-        }
-        deletedBefore = 0;
-        return true;
-    }
-
-    /** Says whether anything has changed. It must then be written whole. */
-    public boolean applyRetention(long defaultMs, long nowNanos, long wallMillis) {
-        long retentionMs = retentionMs(defaultMs);
-        boolean changed = ages != null && retentionMs == TopicSettings.UNLIMITED;
-        ages = changed ? null : ages;
-        if (mayHaveRecords() && retentionMs != TopicSettings.UNLIMITED) {
-            RecordAges counted = ages == null ? new RecordAges() : ages;
-            ages = counted;
-            changed = counted.count(end, retentionMs, nowNanos, wallMillis);
-            changed |= deleteBefore(counted.expire(retentionMs));
-        }
-        long maxBytes = settings.retentionBytes();
-        if (mayHaveRecords() && maxBytes != TopicSettings.UNLIMITED) {
-            changed |= countSize();
-            long start = counters().sizes.expire(bytesAppended, maxBytes);
-            // Less may be left of what was appended after a compacted offset.
-            changed |= (archive == null || start >= archive.cleaned().thinnedTo()) && deleteBefore(start);
-        }
-        return changed;
-    }
-
-    /** For {@code retention.bytes}. Says whether it has noted the size. A note that isn't stored only keeps more. */
-    public boolean countSize() {
-        long maxBytes = settings.retentionBytes();
-        return maxBytes != TopicSettings.UNLIMITED && counters().sizes.count(end, bytesAppended, maxBytes);
-    }
-
-    /** Expiry applies the cluster's retention to a topic that isn't kept. */
-    private long retentionMs(long defaultMs) {
-        return settings.retentionMs(archive == null ? TopicSettings.UNLIMITED : defaultMs);
     }
 
     TopicCounters counters() {
@@ -494,6 +463,11 @@ public final class Topic implements RingItem {
     /** The same, but it waits only for {@link Append#SURELY_REMEMBERED}, counted from an earlier call. */
     public boolean forgetIdleProducersEarly(long wallMillis, long nowNanos) {
         return TopicProducers.forgetIdle(this, wallMillis, nowNanos, true);
+    }
+
+    /** No retry of a batch at these offsets will be confirmed. The topic must then be written whole. */
+    public void disown(long from, long to) {
+        TopicProducers.endEpochsOfWriters(this, from, to);
     }
 
     /** For {@code ItemPage.prefetch}. The result means nothing. */

@@ -5,11 +5,14 @@ import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.lifecycle.ReservedNames;
+import io.cleave.core.node.Node;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.protocol.Carried;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.FormatLevel;
+import io.cleave.core.table.Split;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.Outcome;
@@ -20,6 +23,7 @@ import io.cleave.core.topic.settings.TopicSetting;
 import io.cleave.core.topic.settings.TopicSettings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -78,7 +82,7 @@ class CarrierSimulationTest {
             assertThat(s.manage(s.ownerOf("family.0"), TopicAction.CHECK, "family.0"))
                     .isEqualTo(Outcome.NO_SUCH_TOPIC);
             assertThat(append(s, 0, 1)).isEqualTo(Appended.without(Outcome.TOO_LARGE));
-            assertThat(append(s, 0, 2)).isEqualTo(new Appended(Outcome.OK, 0));
+            assertThat(append(s, 0, 2)).isEqualTo(new Appended(Outcome.OK, 0).copiedWith(2 * 61));
             assertThat(clients.read(0)).hasSize(1);
         });
     }
@@ -174,6 +178,92 @@ class CarrierSimulationTest {
             append(s, 0);
 
             assertThat(streams).hasSize(2);
+            assertThat(clients.read(0)).hasSize(2);
+        });
+    }
+
+    @Test
+    void aCarrierDoesNotGrow() {
+        Scenario.idle(s -> {
+            var unused = new CarrierClients(s.cluster);
+            TopicOrder growth = TopicOrder.of(TopicAction.GROW, CARRIER, CarrierClients.PARTITIONS + 1);
+            assertThat(s.order(s.ownerOf(CARRIER.topic()), growth).outcome()).isEqualTo(Outcome.IS_FEED);
+        });
+    }
+
+    @Test
+    void aDeliveryThatWaitsShowsInTheStatusUntilItEnds() {
+        Scenario.idle(s -> {
+            var unused = new CarrierClients(s.cluster);
+            NodeHost owner = s.ownerOf(CARRIER.topic());
+            loseDeliveries(s);
+            send(s, result -> {}, 7);
+            s.world.runFor(13 * SECOND);
+            owner.callNow(node -> assertThat(((Node) node).feedTrouble()).contains("family.7"));
+            s.loseNothing();
+            s.world.runFor(3 * SECOND);
+            owner.callNow(node -> assertThat(((Node) node).feedTrouble()).isEmpty());
+        });
+    }
+
+    @Test
+    void noAppendMakesAnOrdinaryTopicOfACarrierThatHasGone() {
+        Scenario.idle(s -> {
+            var unused = new CarrierClients(s.cluster);
+            NodeHost owner = s.ownerOf(CARRIER.topic());
+            s.world.runFor(SECOND);
+            assertThat(ReservedNames.automaticCreation(CARRIER, s.table()))
+                    .returns(CarrierClients.PARTITIONS, TopicOrder::count)
+                    .matches(order -> order.settings().isCarrier());
+            s.delete(owner, CARRIER.topic());
+            s.world.runFor(2 * SECOND);
+            assertThat(ReservedNames.automaticCreation(CARRIER, s.table()).action())
+                    .isEqualTo(TopicAction.CHECK);
+            Append first = new Append(
+                    CARRIER,
+                    true,
+                    Append.NO_PRODUCER,
+                    0,
+                    -1,
+                    1,
+                    0,
+                    CarriedRecord.batchOf(List.of(new CarriedRecord(0, 0, 0))));
+            List<Appended> results = s.awaitAnswer(
+                    answer -> owner.call(broker -> broker.append(Broker.NO_RING, List.of(first), answer)));
+            assertThat(results).containsExactly(Appended.without(Outcome.NO_SUCH_TOPIC));
+
+            assertThat(s.manage(owner, TopicAction.CREATE, CARRIER.topic())).isEqualTo(Outcome.OK);
+            s.world.runFor(2 * SECOND);
+            assertThat(s.table().familyEntries()).isEmpty();
+        });
+    }
+
+    @Test
+    void aFormerOwnerStillDeliversWhatTheNextHasGivenUp() {
+        Scenario.idle(s -> {
+            CarrierClients clients = new CarrierClients(s.cluster);
+            s.cluster.fakeLogs().expiry.start(s.cluster, Duration.ofSeconds(2));
+            NodeHost former = s.ownerOf(CARRIER.topic());
+            List<Appended> told = new ArrayList<>();
+            loseDeliveries(s);
+            send(s, told::add, 0);
+            s.world.runFor(12 * SECOND);
+            s.start(new OperatorRequest.Move(
+                    s.partitionOf(CARRIER.topic()).id(),
+                    List.of(),
+                    new Split.Terms(1000, false, -1, "operator", ""),
+                    false));
+            s.awaitRest();
+            s.world.runFor(SECOND);
+            assertThat(s.ownerOf(CARRIER.topic()).logged).anyMatch(line -> line.contains("gives up"));
+
+            s.wire.drop(packet ->
+                    packet.message() instanceof Carried.Errands && packet.from().equals(former.address()));
+            assertThat(append(s, 0).outcome()).isEqualTo(Outcome.OK);
+            s.loseNothing();
+            s.world.runFor(2 * SECOND);
+
+            assertThat(told).extracting(Appended::outcome).containsExactly(Outcome.OK);
             assertThat(clients.read(0)).hasSize(2);
         });
     }

@@ -52,7 +52,7 @@ public final class CarriedSettings {
         /** A deletion can't be undone, so unless every node was heard, everything is kept until an operator decides. */
         public List<Change> changesTo(Table first) {
             Retention safe = unheard(first).isEmpty() ? settings.retention() : Retention.LONGEST;
-            return new LostSettings(settings.version(), safe, missingFrom(first), settings.gated())
+            return new LostSettings(settings.version(), safe, missingFrom(first), settings.gated(), settings.families())
                     .changesAt(first.formatLevel());
         }
 
@@ -105,7 +105,7 @@ public final class CarriedSettings {
         }
         new TableReader(session)
                 .load()
-                .map(first -> before.settings().with(remembered, first.tokens()))
+                .map(first -> before.settings().with(remembered, first.snapshot()))
                 .ifPresent(next -> replace(before, next, Fence.ofRecord(session, checked)));
     }
 

@@ -1,5 +1,6 @@
 package io.cleave.core.node.serve;
 
+import io.cleave.core.lifecycle.ReservedNames;
 import io.cleave.core.lifecycle.Tickets;
 import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.NodeEnvironment;
@@ -63,15 +64,19 @@ public final class MemberHandler {
     }
 
     private Carried.Reply promise(Carried.Errand errand, PartitionRef member, @Nullable Topic found, long epoch) {
+        if (predatesALoss(errand)) {
+            // A new mark would make the pieces that were promised before the loss pass for repeats.
+            return ASK_AGAIN;
+        }
         if (state.unfed.holdsBack(member.topic())) {
             return Carried.Reply.of(Outcome.FEED_LAGS);
         }
         Outcome obstacle = found == null ? obstacleToCreating(member) : obstacleIn(found, errand);
+        if (obstacle == Outcome.OK && state.log.isOutOfSpace()) {
+            return Carried.Reply.of(Outcome.DISK_FULL);
+        }
         if (obstacle != Outcome.OK || (found != null && CarrierMarks.of(found, errand.stream()) != CarrierMarks.NONE)) {
             return Carried.Reply.of(obstacle);
-        }
-        if (state.log.isOutOfSpace()) {
-            return Carried.Reply.of(Outcome.DISK_FULL);
         }
         if (!tickets.canJudge(errand.ticket(), epoch)
                 || tickets.isOlderThanDeletion(errand.ticket(), epoch, member.hash())) {
@@ -82,7 +87,7 @@ public final class MemberHandler {
             Topic topic = found == null ? store.newLife(member) : found;
             // No carrier exists below this level, though this node's table may lag.
             state.log.raiseFormatLevel(FormatLevel.THIRD);
-            CarrierMarks.set(topic, errand.stream(), errand.mark());
+            CarrierMarks.begin(topic, errand.stream(), errand.mark());
             store.replaceWith(topic);
         }
         return Carried.Reply.of(admitted);
@@ -91,6 +96,9 @@ public final class MemberHandler {
     private Outcome obstacleToCreating(PartitionRef member) {
         if (store.twinOf(member) != null) {
             return Outcome.NAME_COLLIDES;
+        }
+        if (ReservedNames.include(member.topic(), state.table())) {
+            return Outcome.NO_MEMBER;
         }
         return store.hasRoomForTopic() ? Outcome.OK : Outcome.TOO_MANY_TOPICS;
     }
@@ -102,13 +110,24 @@ public final class MemberHandler {
         if (errand.bytes() > topic.settings().maxMessageBytes()) {
             return Outcome.TOO_LARGE;
         }
-        boolean lacksRoom = CarrierMarks.of(topic, errand.stream()) == CarrierMarks.NONE
-                && (CarrierMarks.areFull(topic) || !store.hasRoomForPromisedPartition());
-        return lacksRoom ? Outcome.TOO_MANY_PRODUCERS : Outcome.OK;
+        if (CarrierMarks.of(topic, errand.stream()) != CarrierMarks.NONE) {
+            return Outcome.OK;
+        }
+        if (CarrierMarks.areFull(topic)) {
+            return Outcome.TOO_MANY_TOPICS;
+        }
+        return store.hasRoomForPromisedPartition() ? Outcome.OK : Outcome.TOO_MANY_PRODUCERS;
     }
 
-    /** Without a mark, the life that gave the promise has been deleted, and the pieces go with it. */
+    private boolean predatesALoss(Carried.Errand errand) {
+        return errand.lossVersion() >= 0 && errand.lossVersion() < state.firstSettingsVersion();
+    }
+
+    /** Without a mark, the life that gave the promise has been deleted, and the pieces go with it. After a loss it may have been lost instead. */
     private Carried.Reply take(Carried.Errand errand, @Nullable Topic topic, LocalPartition local) {
+        if (predatesALoss(errand) && (topic == null || CarrierMarks.of(topic, errand.stream()) == CarrierMarks.NONE)) {
+            return Carried.Reply.of(Outcome.NO_SUCH_TOPIC);
+        }
         for (Carried.Piece piece : errand.pieces()) {
             if (topic == null || piece.offset() < CarrierMarks.of(topic, errand.stream())) {
                 continue;

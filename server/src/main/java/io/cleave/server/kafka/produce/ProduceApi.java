@@ -46,6 +46,11 @@ public final class ProduceApi {
     public static final Refusal BACK_THROUGH_GATEWAY =
             new Refusal(Errors.FENCED_LEADER_EPOCH, "the producer itself must send this again; nothing was stored");
 
+    /** A carrier's answer may take long, and a connection is answered in order. Only a gateway is told this. */
+    public static final Refusal NEEDS_OWN_CONNECTION = new Refusal(
+            Errors.PREFERRED_LEADER_NOT_AVAILABLE,
+            "send a carrier's batches over another connection; nothing was stored");
+
     private static final Refusal NOT_ITS_ID =
             new Refusal(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED, "the token doesn't permit this transactional id");
 
@@ -55,6 +60,7 @@ public final class ProduceApi {
     private static final int BATCHES_PER_TURN = 256;
 
     private final Broker broker;
+    private final Supplier<Table> tables;
     private final Relaying relaying;
     private final TopicAuthorizer authorizer;
     private final RingUpdates ringUpdates;
@@ -77,6 +83,7 @@ public final class ProduceApi {
         rebatched = new RebatchedRetries(broker, logs);
         destinations = new DestinationHints(self, tables);
         this.broker = broker;
+        this.tables = tables;
         this.relaying = relaying;
         this.authorizer = authorizer;
         this.ringUpdates = ringUpdates;
@@ -128,6 +135,11 @@ public final class ProduceApi {
             }
         }
         return false;
+    }
+
+    /** As far as that is known before its owner has seen it. */
+    private boolean willBeCopied(PartitionRef partition) {
+        return broker.isKnownCarrier(partition.hash()) || tables.get().hasFeedFor(partition.topic());
     }
 
     public static ByteBuffer batchOf(PartitionProduceData partition) {
@@ -285,6 +297,9 @@ public final class ProduceApi {
             Refusal refusal = Math.abs(acks) > 1
                     ? BAD_ACKS
                     : decisions == null ? Refusal.of(partition) : decisions.refusalOf(partition);
+            if (refusal == null && request.tags().mustNotWaitForCarriers() && broker.isKnownCarrier(partition.hash())) {
+                refusal = NEEDS_OWN_CONNECTION;
+            }
             if (refusal == null) {
                 // A gateway that was paused may pass on a batch long after its topic was deleted. Its clients create
                 // topics as they do on Kafka, by asking for metadata.
@@ -300,6 +315,10 @@ public final class ProduceApi {
             }
             if (refusal == null) {
                 awaited.add(place);
+                if (Batches.isCompressed(batchOf(data)) && willBeCopied(partition)) {
+                    // By the time of its answer, the connection could have begun hundreds more.
+                    request.access().principal().chargeWritten(checker.takeSavedBytes(awaited.size() - 1));
+                }
                 kinds.add(request.tags().isFromGateway() ? ProducerKind.taggedOn(data) : clientsKind);
             } else {
                 refuse(place, refusal);
@@ -313,6 +332,9 @@ public final class ProduceApi {
         private void fillIn(List<Appended> results) {
             for (int i = 0; i < results.size(); i++) {
                 Appended result = results.get(i);
+                if (result.addedByCopies() > 0) {
+                    request.access().principal().chargeWritten(result.addedByCopies() + checker.takeSavedBytes(i));
+                }
                 int place = awaited.getInt(i);
                 Refusal refusal = refusalOf(checker.accepted().get(i), kinds.get(i), result);
                 if (refusal == null) {
