@@ -8,6 +8,7 @@ import io.cleave.server.log.LogEngine;
 import io.cleave.server.store.Backup;
 import io.cleave.server.store.BackupFile;
 import io.cleave.server.store.BookKeeperMetadata;
+import io.cleave.server.store.FirstMark;
 import io.cleave.server.store.NewEpoch;
 import io.cleave.server.store.Restoration;
 import io.cleave.server.store.Retirement;
@@ -83,10 +84,17 @@ public final class TableCommands {
                                     "Declares that a store which also holds BookKeeper's metadata will keep its data and stay in use.")
                     boolean storeStays) {
         try (StoreSession store = connect(config)) {
-            Backup backup = BackupFile.save(
-                    file,
-                    LogEngine.chainsInBackups(),
-                    () -> take(store, Config.read(config), evenIfBarred, storeStays));
+            FirstMark mark = new FirstMark(store);
+            Backup backup;
+            try {
+                backup = BackupFile.save(
+                        file,
+                        LogEngine.chainsInBackups(),
+                        () -> take(store, Config.read(config), mark, evenIfBarred, storeStays));
+            } catch (IOException | RuntimeException e) {
+                mark.withdraw();
+                throw e;
+            }
             backup.markSaved(store, LogEngine.replaysOf(backup));
             return done("Saved table version %d of cluster %s. %s"
                     .formatted(
@@ -118,10 +126,11 @@ public final class TableCommands {
         }
     }
 
-    private static Backup take(StoreSession store, Config config, boolean evenIfBarred, boolean storeStays) {
+    private static Backup take(
+            StoreSession store, Config config, FirstMark mark, boolean evenIfBarred, boolean storeStays) {
         Optional<BookKeeperMetadata> atRisk = storeStays ? Optional.empty() : BookKeeperMetadata.of(config);
-        Backup backup =
-                Backup.take(store, evenIfBarred, () -> atRisk.ifPresent(metadata -> metadata.checkOutlives(store)));
+        Backup backup = Backup.take(
+                store, evenIfBarred, mark, () -> atRisk.ifPresent(metadata -> metadata.checkOutlives(store)));
         if (!backup.running() && OwnMembers.storeIdOf(store, config).isEmpty()) {
             StockCopies.checkAgreeWith(backup, config);
         }

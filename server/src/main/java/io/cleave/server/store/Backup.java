@@ -31,7 +31,7 @@ public record Backup(long takenAtMs, boolean running, Snapshot table, List<Znode
     public record Znode(String path, byte[] data) {}
 
     public static Backup take(StoreSession session) {
-        return take(session, false, () -> {});
+        return take(session, false, new FirstMark(session), () -> {});
     }
 
     /**
@@ -40,7 +40,7 @@ public record Backup(long takenAtMs, boolean running, Snapshot table, List<Znode
      * @param evenIfBarred whether an operator wants this very copy, although the cluster doesn't use it
      * @param checkMayBeComplete throws if a stopped cluster mustn't be backed up. The store hasn't been marked by then
      */
-    public static Backup take(StoreSession session, boolean evenIfBarred, Runnable checkMayBeComplete) {
+    public static Backup take(StoreSession session, boolean evenIfBarred, FirstMark mark, Runnable checkMayBeComplete) {
         Layout layout = new Layout(session.root());
         TableReader reader = new TableReader(session);
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
@@ -55,7 +55,9 @@ public record Backup(long takenAtMs, boolean running, Snapshot table, List<Znode
             if (!running) {
                 checkMayBeComplete.run();
             }
-            markIfFirst(session, table);
+            if (!mark.place(table)) {
+                continue;
+            }
             List<String> own = session.ownNodes();
             List<Znode> others = session.call(client -> readOthers(client, layout, own));
             Fence unchanged = Fence.ofRecord(session, stored).andAtVersion(layout.table(), table.version());
@@ -67,14 +69,6 @@ public record Backup(long takenAtMs, boolean running, Snapshot table, List<Znode
             }
         }
         throw new StoreException("the table keeps changing; try again when no split or failover is under way");
-    }
-
-    /** An earlier backup's mark protects this one too. Without any, old copies could go before this one has been saved. */
-    private static void markIfFirst(StoreSession session, Table table) {
-        Layout layout = new Layout(session.root());
-        byte[] mark = MARK_FORMAT.encode(new BackupMark(table.version(), System.currentTimeMillis()));
-        Fence.whileExists(session, layout.marker(table.clusterId()))
-                .attempt(List.of(session.creation(layout.newestBackup(), mark)));
     }
 
     /** Tells the cluster that this has been saved, so that it may let go of what only earlier backups need. */

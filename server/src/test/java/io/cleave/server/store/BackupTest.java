@@ -62,7 +62,10 @@ class BackupTest {
                 record -> record.retiredFor(new StoreLocation(session.location().members(), "/new")));
 
         assertRefused(session, "store.root=/new");
-        assertThat(Backup.take(session, true, () -> {}).table().version()).isEqualTo(3);
+        assertThat(Backup.take(session, true, new FirstMark(session), () -> {})
+                        .table()
+                        .version())
+                .isEqualTo(3);
     }
 
     @Test
@@ -149,6 +152,26 @@ class BackupTest {
     }
 
     @Test
+    void aFailedBackupWithdrawsItsMarkUnlessAnotherReliesOnIt() {
+        StoreSession session = filled("/failing", "cluster", 3);
+        ChainStore chains = new ChainStore(session);
+        placed(session).withdraw();
+        assertThat(chains.newestBackup().join()).isEqualTo(BackupMark.NONE);
+
+        FirstMark overtaken = placed(session);
+        Backup.take(session);
+        overtaken.withdraw();
+        placed(session).withdraw();
+        assertThat(chains.newestBackup().join().tableVersion()).isEqualTo(3);
+    }
+
+    private static FirstMark placed(StoreSession session) {
+        FirstMark mark = new FirstMark(session);
+        Backup.take(session, false, mark, () -> {});
+        return mark;
+    }
+
+    @Test
     void aForkKeepsNothingForTheOriginalsBackup() {
         StoreSession session = store.connect(Map.of("store.root", "/good"));
         new NewEpoch(session, 10).fork("cluster", "staging");
@@ -163,7 +186,7 @@ class BackupTest {
         session.current().multi(List.of(session.creation(new Layout("/shared").bookKeeper(), new byte[] {1})));
         assertThat(BookKeeperMetadata.of(store.configOf(1, Map.of()))).isEmpty();
         BookKeeperMetadata here = metadataAt(store.members());
-        Backup backup = Backup.take(session, false, () -> here.checkOutlives(session));
+        Backup backup = Backup.take(session, false, new FirstMark(session), () -> here.checkOutlives(session));
         assertThatThrownBy(() -> here.checkIsThereFor(backup, session)).hasMessageContaining("lacks the metadata");
         metadataAt("127.0.0.1:1").checkIsThereFor(backup, session);
 
@@ -174,7 +197,7 @@ class BackupTest {
         here.checkIsThereFor(backup, session);
 
         Backup.forgetNewest(session);
-        assertThatThrownBy(() -> Backup.take(session, false, () -> here.checkOutlives(session)))
+        assertThatThrownBy(() -> Backup.take(session, false, new FirstMark(session), () -> here.checkOutlives(session)))
                 .hasMessageContaining("--store-stays");
         assertThat(new ChainStore(session).newestBackup().join()).isEqualTo(BackupMark.NONE);
     }
