@@ -108,7 +108,7 @@ public final class Client {
 
     /** kafka-python 2.0 throws from its poll if a partition's answer has a batch but no record. Sarama, with this version too, ignores it. */
     public boolean failsAtBatchWithoutRecords() {
-        return request == ApiKeys.FETCH && version == 4 && shown.software == Software.OTHER;
+        return request == ApiKeys.FETCH && version == 4 && shown.software == Software.UNNAMED;
     }
 
     /** Whether a refused fetch names the new leader. librdkafka's recovery from a move has been tested only by way of metadata. */
