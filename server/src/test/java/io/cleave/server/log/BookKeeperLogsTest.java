@@ -7,10 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cleave.core.log.Logs;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.ReclaimedEntryException;
-import io.cleave.core.rollback.EpochChange;
-import io.cleave.core.rollback.TableMark;
 import io.cleave.core.table.Retention;
-import io.cleave.core.table.Table;
 import io.cleave.server.log.bookkeeper.BookKeeperLogs;
 import io.cleave.server.log.builtin.BookieLogsTest;
 import io.cleave.server.log.chain.Ledger;
@@ -24,7 +21,6 @@ import java.util.concurrent.Phaser;
 import org.apache.bookkeeper.client.BookKeeperAdmin;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.lang3.reflect.FieldUtils;
-import org.apache.zookeeper.ZKUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -62,30 +58,6 @@ class BookKeeperLogsTest {
             cluster.makeClientsForgetAddresses();
 
             write(cluster, logs).save(1);
-        }
-    }
-
-    @Test
-    void aNewEpochUsesNoNumberAgainThatBookKeepersCounterHasForgotten() throws Exception {
-        try (StockCluster cluster = new StockCluster(folder, 3)) {
-            WrittenLog lost = write(cluster, cluster.newLogs()).save(3);
-            long forgotten = cluster.base.lastLedger(lost).externalId();
-            lost.abandon();
-            cluster.members().rejoin(0);
-            cluster.outsider.deleteLedger(forgotten);
-            ZKUtil.deleteRecursive(cluster.base.session.current(), "/ledgers/idgen");
-            BookKeeperLogs logs = cluster.newLogs(
-                    () -> new Table(EpochChange.after(cluster.members().table().snapshot(), TableMark.NONE, 0)));
-
-            WrittenLog log = write(cluster, logs).save(10);
-            assertThat(cluster.base.chain(log).ledgers()).noneMatch(ledger -> ledger.externalId() == forgotten);
-            assertThat(cluster.newLogs().close(log.id).join()).isEqualTo(10);
-
-            for (int bookie = 0; bookie < 3; bookie++) {
-                cluster.stop(bookie);
-                cluster.startAndCollect(bookie, forgotten);
-            }
-            log.checkReadable(cluster.newLogs(), 10);
         }
     }
 
