@@ -73,6 +73,10 @@ public record LostSettings(
                 .toList();
     }
 
+    public LostSettings withTokens(List<Token> others) {
+        return new LostSettings(version, retention, others, gated, families);
+    }
+
     /** The remembered tokens that are revoked, and that servers with a table of those present ones would accept. */
     public static List<Token> revocationsMissingFrom(List<Token> present, List<Token> remembered) {
         if (remembered.isEmpty()) {
