@@ -47,6 +47,10 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A late commit can raise an offset once the group's record of changes is full](bugs/full-record-lets-commit-raise.md) | open |
 | [A topic that is being created can be shown with one partition](bugs/half-created-topic-has-one-partition.md) | open |
 | [Metadata shows a growth that isn't finished](bugs/half-grown-topic-is-shown.md) | open |
+| [librdkafka dropped an unlisted feed that it had named](bugs/named-unlisted-topic-is-dropped.md) | partly fixed |
+| [A confirmed edit of `cleanup.policy` is dropped beside another](bugs/concurrent-policy-edit-lost.md) | open |
+| [Deleted records of a kept topic keep the size limit off](bugs/deleted-kept-records-stop-size-limit.md) | open |
+| [A topic that is no longer kept turns the size limit off](bugs/lapsed-topic-stops-size-limit.md) | open |
 | [On BookKeeper, records couldn't be read while the metadata store was away](bugs/bookkeeper-reads-need-the-store.md) | a limit of the fault model |
 | [A commit for a deleted topic made its group skip a new topic's records](bugs/commit-reaches-new-topic.md) | settled |
 | [A retry is stored twice once its topic has forgotten the producer](bugs/forgotten-producer-stores-twice.md) | settled |
@@ -440,7 +444,6 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A member refused every new carrier after 4,096 streams](bugs/member-refuses-carrier-for-good.md) | fixed |
 | [Three nodes founded with 65,536 partitions evicted each other](bugs/most-partitions-kill-nodes.md) | fixed |
 | [After a move of the store, the cluster reclaimed what the newest backup needed](bugs/moved-store-forgets-backup.md) | fixed |
-| [librdkafka dropped an unlisted feed that it had named](bugs/named-unlisted-topic-is-dropped.md) | fixed |
 | [After an accepted loss, a cluster without kept topics shortened its reclaim age](bugs/new-epoch-starts-early-reclaim.md) | fixed |
 | [A new feed served values that compaction had removed](bugs/new-feed-revives-compacted-values.md) | fixed |
 | [The newest backup could lose rewritten records of any age](bugs/newest-backup-loses-kept-records.md) | fixed |
@@ -470,3 +473,15 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A trim took archived records from a feed](bugs/trim-takes-archived-from-feed.md) | fixed |
 | [Validating a compacted topic turned the gate on for good](bugs/validation-gates-expiry.md) | fixed |
 | [A wide feed on well-compressed members ran nodes out of memory](bugs/wide-feed-exhausts-heaps.md) | fixed |
+| [A token that had ended went on limiting topics](bugs/ended-token-keeps-its-quota.md) | fixed |
+| [After a restore, ledgers that had expired kept ordinary topics from being read](bugs/expired-ledger-blocks-readers.md) | fixed |
+| [A first backup that failed stopped all expiry](bugs/failed-backup-stops-expiry.md) | fixed |
+| [Moving the store lost BookKeeper's metadata](bugs/moved-store-strands-bookkeeper.md) | fixed |
+| [Each change of owner made the records of a topic without settings young again](bugs/moves-reset-record-ages.md) | fixed |
+| [A lookup by time skipped archived records that Sarama had written under 5ad369d](bugs/old-records-missed-by-time.md) | fixed |
+| [A restore undid part of a bulk change of tokens](bugs/restore-widens-tokens.md) | fixed |
+| [Another cluster at a retired node's address blocked backups and restores](bugs/retired-address-blocks-restore.md) | fixed |
+| [A ledger whose number was used again could never be closed](bugs/reused-ledger-never-closes.md) | fixed |
+| [Revoked tokens worked until a new epoch's first commit](bugs/revoked-token-returns-after-restore.md) | fixed |
+| [Streams and Connect shut down if they started while a topic had no owner](bugs/streams-dies-at-start.md) | fixed |
+| [A wrong clock released what the newest backup needed](bugs/wrong-clock-spoils-backup.md) | fixed |
