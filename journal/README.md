@@ -51,6 +51,10 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A confirmed edit of `cleanup.policy` is dropped beside another](bugs/concurrent-policy-edit-lost.md) | open |
 | [Deleted records of a kept topic keep the size limit off](bugs/deleted-kept-records-stop-size-limit.md) | open |
 | [A topic that is no longer kept turns the size limit off](bugs/lapsed-topic-stops-size-limit.md) | open |
+| [A secret that is given in the wrong place can be repeated in the complaint](bugs/complaints-quote-secrets.md) | open |
+| [`cleave mirror check` can call a compacted topic's copy whole after the topic was made anew](bugs/mirror-check-trusts-old-notes.md) | partly fixed |
+| [With a size limit and kept records, regular backups keep the status failing and the disks over the limit](bugs/regular-backups-lift-size-limit.md) | open |
+| [`cleave topic undelete` refuses a long-lived topic whose records are still on disk](bugs/undelete-refuses-long-lived.md) | open |
 | [On BookKeeper, records couldn't be read while the metadata store was away](bugs/bookkeeper-reads-need-the-store.md) | a limit of the fault model |
 | [A commit for a deleted topic made its group skip a new topic's records](bugs/commit-reaches-new-topic.md) | settled |
 | [A retry is stored twice once its topic has forgotten the producer](bugs/forgotten-producer-stores-twice.md) | settled |

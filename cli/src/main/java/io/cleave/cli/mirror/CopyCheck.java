@@ -2,10 +2,12 @@ package io.cleave.cli.mirror;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Maps;
 import io.cleave.server.admin.api.AdminException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,7 +15,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.PartitionInfo;
@@ -30,6 +34,7 @@ final class CopyCheck {
 
     private final KafkaConsumer<byte[], byte[]> source;
     private final KafkaConsumer<byte[], byte[]> target;
+    private final Predicate<String> isCompacted;
     private final String progressTopic;
     private final Duration timeout;
     private final Map<String, List<PartitionInfo>> topics;
@@ -38,10 +43,12 @@ final class CopyCheck {
     CopyCheck(
             KafkaConsumer<byte[], byte[]> source,
             KafkaConsumer<byte[], byte[]> target,
+            Predicate<String> isCompacted,
             String progressTopic,
             Duration timeout) {
         this.source = source;
         this.target = target;
+        this.isCompacted = isCompacted;
         this.progressTopic = progressTopic;
         this.timeout = timeout;
         topics = new TreeMap<>(source.listTopics());
@@ -60,6 +67,10 @@ final class CopyCheck {
         List<String> problems = new ArrayList<>();
         Map<String, List<PartitionInfo>> copies = target.listTopics();
         Set<String> behind = topicsWithUncopiedRecords();
+        behind.addAll(topicsWithoutTheirFirstRecords(copies.values().stream()
+                .flatMap(copy -> partitionsOf(copy).stream())
+                .filter(partition -> ends.containsKey(partition) && !behind.contains(partition.topic()))
+                .toList()));
         topics.forEach((topic, partitions) -> {
             int copied = copies.getOrDefault(topic, List.of()).size();
             if (copied == 0) {
@@ -79,13 +90,50 @@ final class CopyCheck {
         Map<TopicPartition, Long> from = new HashMap<>(source.beginningOffsets(ends.keySet()));
         copiedTo()
                 .forEach((partition, next) -> from.computeIfPresent(partition, (same, start) -> Math.max(start, next)));
-        Set<String> behind = new HashSet<>();
-        Map<TopicPartition, Long> to = new HashMap<>(ends);
-        read(source, from, to, record -> {
-            behind.add(record.topic());
-            to.remove(new TopicPartition(record.topic(), record.partition()));
+        return topicsOf(firstOriginals(from).keySet());
+    }
+
+    /**
+     * MirrorMaker's notes outlive a topic that is made anew at either end, and it then leaves out the beginning. Compaction
+     * may have taken any one record from a copy, so a compacted one need only have had some.
+     */
+    private Set<String> topicsWithoutTheirFirstRecords(List<TopicPartition> partitions) {
+        Map<TopicPartition, ConsumerRecord<byte[], byte[]>> sought =
+                firstOriginals(source.beginningOffsets(partitions));
+        Map<TopicPartition, Long> copyEnds = target.endOffsets(sought.keySet());
+        Map<TopicPartition, Long> from = new HashMap<>(copyEnds);
+        target.offsetsForTimes(Maps.transformValues(sought, first -> Math.max(0, first.timestamp())))
+                .forEach((partition, found) ->
+                        from.compute(partition, (same, end) -> found == null ? end : Long.valueOf(found.offset())));
+        Map<TopicPartition, Long> to = new HashMap<>(copyEnds);
+        read(target, from, to, copy -> {
+            ConsumerRecord<byte[], byte[]> first = sought.get(partitionOf(copy));
+            if (first != null && Arrays.equals(first.key(), copy.key()) && Arrays.equals(first.value(), copy.value())) {
+                sought.remove(partitionOf(copy));
+                to.remove(partitionOf(copy));
+            }
         });
-        return behind;
+        sought.keySet().removeIf(each -> copyEnds.getOrDefault(each, 0L) > 0 && isCompacted.test(each.topic()));
+        return topicsOf(sought.keySet());
+    }
+
+    private Map<TopicPartition, ConsumerRecord<byte[], byte[]>> firstOriginals(Map<TopicPartition, Long> from) {
+        Map<TopicPartition, ConsumerRecord<byte[], byte[]>> firsts = new HashMap<>();
+        Map<TopicPartition, Long> to = new HashMap<>(ends);
+        to.keySet().retainAll(from.keySet());
+        read(source, from, to, record -> {
+            firsts.put(partitionOf(record), record);
+            to.remove(partitionOf(record));
+        });
+        return firsts;
+    }
+
+    private static Set<String> topicsOf(Set<TopicPartition> partitions) {
+        return partitions.stream().map(TopicPartition::topic).collect(Collectors.toCollection(HashSet::new));
+    }
+
+    private static TopicPartition partitionOf(ConsumerRecord<?, ?> record) {
+        return new TopicPartition(record.topic(), record.partition());
     }
 
     private Map<TopicPartition, Long> copiedTo() {
@@ -126,7 +174,7 @@ final class CopyCheck {
                         "the records of " + to.keySet().iterator().next() + " didn't come in time");
             }
             for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL)) {
-                if (record.offset() < to.getOrDefault(new TopicPartition(record.topic(), record.partition()), 0L)) {
+                if (record.offset() < to.getOrDefault(partitionOf(record), 0L)) {
                     reader.accept(record);
                     progressAtNanos = System.nanoTime();
                 }

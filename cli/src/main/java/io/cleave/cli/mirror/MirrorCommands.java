@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.config.ConfigResource;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,9 +43,14 @@ public final class MirrorCommands {
         long beganNanos = System.nanoTime();
         Source source = Source.in(file, kafka);
         try (var original = KafkaAccess.consumer(source.settings(), null);
-                var copy = kafka.consumer(null)) {
+                var copy = kafka.consumer(null);
+                Admin admin = kafka.admin()) {
             CopyCheck check = new CopyCheck(
-                    original, copy, source.progressTopic(), kafka.terminal().timeout());
+                    original,
+                    copy,
+                    topic -> isCompacted(topic, admin),
+                    source.progressTopic(),
+                    kafka.terminal().timeout());
             List<String> problems = check.problems();
             while (!problems.isEmpty()
                     && Duration.ofNanos(System.nanoTime() - beganNanos).compareTo(patience) < 0) {
@@ -95,6 +101,12 @@ public final class MirrorCommands {
                                     "Gave the groups %s.".formatted(Columns.counted(shown.offsetsGiven(), "offset"))));
             return outcome.problems().isEmpty() ? ExitCodes.OK : ExitCodes.DEGRADED;
         }
+    }
+
+    private static boolean isCompacted(String topic, Admin admin) {
+        var settings = admin.describeConfigs(List.of(new ConfigResource(ConfigResource.Type.TOPIC, topic)));
+        return KafkaAccess.await(settings.all()).values().stream()
+                .anyMatch(config -> config.get("cleanup.policy").value().contains("compact"));
     }
 
     private static String lines(List<String> problems, String summary) {

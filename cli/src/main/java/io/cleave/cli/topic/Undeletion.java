@@ -44,7 +44,8 @@ final class Undeletion {
 
     private static AdminException refusal() {
         return AdminException.invalid(
-                "this topic's records can't be given back: that takes a retention.bytes that commit"
-                        + " 3aceeb6 showed as 0 and nobody has set since, and a topic whose records aren't rewritten");
+                "this topic's records can't be given back as things are. That takes a retention.bytes"
+                        + " that commit 3aceeb6 showed as 0 and nobody has set since, this version on every node and gateway,"
+                        + " and a topic whose records aren't rewritten; see docs/operating/upgrading.md");
     }
 }

@@ -84,8 +84,12 @@ class SecondSiteIT {
 
             main.send("orders", "key", "never copied");
             main.awaitAnswers();
+            standby.admin.deleteTopics(List.of("stock.replica")).all().get();
+            standby.send("stock.replica", "key", "in a topic that was made anew");
+            standby.awaitAnswers();
             Invocation stopped = run(standby, "mirror check --within 1s " + settings);
-            assertThat(stopped.output()).contains("orders has records that haven't been copied");
+            assertThat(stopped.output())
+                    .contains("orders has records that haven't been copied", "stock.replica has records that haven't");
             assertThat(stopped.exitCode()).isEqualTo(10);
         }
     }

@@ -1,0 +1,13 @@
+# A secret that is given in the wrong place can be repeated in the complaint
+
+Status: open.
+
+**Found by** independent testing of a fix.
+
+**How it showed.** `--config ca.key` printed a line of the private key for 3 of 19 keys, and `--token TOKEN` and `--ca TOKEN` repeat the token.
+
+**Cause.** Only complaints about token files and settings hide secrets, and only those that look like tokens.
+
+**Fix.** None yet.
+
+**Tests.** None yet.

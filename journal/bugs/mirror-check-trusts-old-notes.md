@@ -1,0 +1,15 @@
+# `cleave mirror check` can call a compacted topic's copy whole after the topic was made anew
+
+Status: partly fixed.
+
+**Found by** independent testing of a fix.
+
+**How it showed.** The check succeeded while the copy lacked 200 of 220 records.
+
+**Cause.** MirrorMaker's notes go by a topic's name. After the topic is made anew at either end it resumes at the old offset, and the check believed those notes.
+
+**Fix.** The check also looks for each partition's first record in the copy.
+
+Known issue: a compacted copy may rightly lack that record, so it is only checked for having had some record.
+
+**Tests.** `SecondSiteIT`. What is left has no test.
