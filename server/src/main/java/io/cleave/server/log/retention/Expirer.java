@@ -160,11 +160,19 @@ public final class Expirer {
         return keeper == self || (deputy == self && !table.isLive(Incarnation.ofLog(logId)));
     }
 
-    /** A node that has missed a commit could go by a retention that an operator has since lengthened. */
-    private Table awaitVersion(Supplier<Table> tables, long version) throws InterruptedException, TimeoutException {
+    /**
+     * A node that has missed a commit could go by a retention that an operator has since lengthened. One whose gossip is
+     * always late never catches up while rounds go on, so it looks in the store at what it has missed.
+     */
+    private Table awaitVersion(Supplier<Table> tables, long version)
+            throws InterruptedException, ExecutionException, TimeoutException {
         long began = scheduler.nanos();
         while (tables.get().version() < version) {
             if (scheduler.nanos() - began > CATCH_UP_TIMEOUT.toNanos()) {
+                Table late = tables.get();
+                if (new RetentionFence(late, chains, scheduler).holdsThrough(version)) {
+                    return late;
+                }
                 throw new TimeoutException("this node hasn't yet seen version " + version + " of the table");
             }
             scheduler.sleepNanos(CATCH_UP_POLL.toNanos());

@@ -51,7 +51,7 @@ public final class RetentionFence {
     }
 
     /** A missing commit may have said anything, and a new epoch begins without one. */
-    private boolean holdsThrough(long version) throws InterruptedException, ExecutionException, TimeoutException {
+    boolean holdsThrough(long version) throws InterruptedException, ExecutionException, TimeoutException {
         for (; checkedVersion < version; checkedVersion++) {
             Optional<Commit> next = scheduler.await(chains.commit(checkedVersion + 1));
             if (next.isEmpty() || next.get().changes().stream().anyMatch(this::keepsMore)) {
