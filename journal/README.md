@@ -489,3 +489,4 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Revoked tokens worked until a new epoch's first commit](bugs/revoked-token-returns-after-restore.md) | fixed |
 | [Streams and Connect shut down if they started while a topic had no owner](bugs/streams-dies-at-start.md) | fixed |
 | [A wrong clock released what the newest backup needed](bugs/wrong-clock-spoils-backup.md) | fixed |
+| [A node whose gossip was always late expired nothing](bugs/late-gossip-stops-expiry.md) | fixed |
