@@ -59,6 +59,13 @@ public final class FedOffset implements FamilyPart {
         topic.keepWith(topic.archive);
     }
 
+    /** For a topic whose last appends may be lost, so that their offsets will be used again. */
+    public static void limitToEnd(Topic topic) {
+        FedOffset fed = attachedTo(topic);
+        fed.owedFrom = Math.min(fed.owedFrom, topic.end);
+        fed.fedTo = Math.min(fed.fedTo, topic.end);
+    }
+
     private static FedOffset attachedTo(Topic topic) {
         if (topic.family instanceof FedOffset known) {
             return known;

@@ -71,7 +71,7 @@ public final class OwedRecords {
     public CompletableFuture<Reading> read(LogReader logs, BatchFormat format, long offset, int maxBytes) {
         Read read = new Read(logs, format, offset, maxBytes);
         return CompletableFuture.completedFuture(read)
-                .thenCompose(isOnlyInArchive(offset) ? Read::fromArchive : Read::fromEither)
+                .thenCompose(isOnlyInArchive(offset) ? Read::olderThanOwed : Read::fromEither)
                 .thenApply(found -> found.end() > offset
                         ? found
                         : again(offset, new IOException("it isn't known yet what has expired")))
@@ -116,7 +116,12 @@ public final class OwedRecords {
             return ifGone(orOnlyTheFirst(this::fromLogs), this::aroundGapInLogs);
         }
 
-        CompletableFuture<Reading> fromArchive() {
+        /** Later records are owed whole, so the logs come first for them. */
+        CompletableFuture<Reading> olderThanOwed() {
+            return fromArchive().thenApply(found -> found.before(owedFrom));
+        }
+
+        private CompletableFuture<Reading> fromArchive() {
             Extent root = archive.root();
             if (root == null || offset >= root.end()) {
                 return CompletableFuture.completedFuture(gapInArchive(archive.archivedTo()));
@@ -148,9 +153,8 @@ public final class OwedRecords {
             CompletableFuture<Reading> archived = offset < archive.archivedTo()
                     ? fromArchive()
                     : CompletableFuture.completedFuture(Reading.without(kindOf(failure), logged.end()));
-            return archived.thenCompose(found -> found.batches().isEmpty()
-                    ? endOfGapInLogs(failure)
-                            .thenApply(end -> Reading.without(found.kind(), Math.min(end, found.end())))
+            return archived.thenCompose(found -> found.kind() != Reading.Kind.RECORDS
+                    ? endOfGapInLogs(failure).thenApply(found::before)
                     : CompletableFuture.completedFuture(found));
         }
 

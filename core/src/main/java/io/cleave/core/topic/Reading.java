@@ -26,6 +26,15 @@ public record Reading(
         TRY_AGAIN
     }
 
+    /** For an offset at which a batch began when it was appended. */
+    Reading before(long limit) {
+        return new Reading(
+                kind,
+                batches.stream().takeWhile(batch -> batch.offset() < limit).toList(),
+                Math.min(end, limit),
+                failure);
+    }
+
     static Reading without(Kind kind, long end) {
         return new Reading(kind, List.of(), end, null);
     }

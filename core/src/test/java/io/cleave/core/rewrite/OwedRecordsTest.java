@@ -2,6 +2,8 @@ package io.cleave.core.rewrite;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.archive.Archive;
+import io.cleave.core.archive.Cleaned;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.topic.CarrierCursor;
@@ -66,6 +68,21 @@ class OwedRecordsTest {
 
         lone.topic.moveCursor(new CarrierCursor(1, 0, RECORDS));
         assertThat(lone.topic.keptBytes()).isZero();
+    }
+
+    @Test
+    void onlyRecordsThatAreOlderThanTheFeedComeFromWhatCompactionHasLeft() {
+        lone.rewrite(0, null);
+        Archive archive = lone.topic.keptView().archive();
+        lone.topic.keepWith(new Archive(
+                0, RECORDS, RECORDS, Cleaned.NOTHING.unfinished(RECORDS, 0), archive.root(), archive.needs()));
+        OwedRecords owed = new OwedRecords(lone.topic, 3, false);
+
+        Reading old = owed.read(lone, lone.format(), 0, 1 << 20).join();
+
+        assertThat(old).returns(Reading.Kind.COMPACTED, Reading::kind).returns(3L, Reading::end);
+        assertThat(old.batches()).hasSize(3);
+        assertThat(owed.read(lone, lone.format(), 3, 1 << 20).join().kind()).isEqualTo(Reading.Kind.RECORDS);
     }
 
     private void lose(long entry) {

@@ -205,7 +205,13 @@ public final class Replay {
                 withTopic(
                         unlessOutdated(record.int64()),
                         topic -> TopicTransactions.applyAbort(topic, record.int64(), position));
-            case FED -> withTopic(record.int64(), topic -> FedOffset.read(topic, record));
+            case FED ->
+                withTopic(record.int64(), topic -> {
+                    FedOffset.read(topic, record);
+                    if (gaps.isOutdated(topic)) {
+                        FedOffset.limitToEnd(topic);
+                    }
+                });
             case TOPICS -> topics.putAll(record, wanted);
             case NOTES -> withTopic(record.int64(), topic -> TopicAmendments.applyNotes(topic, record));
             case AMENDED -> {
