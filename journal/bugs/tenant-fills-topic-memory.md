@@ -9,12 +9,19 @@ Status: fixed.
 **Cause.** Nothing charged a tenant for its topics' producers. They were refused only at two and a half times the node's limit, and then for everybody.
 
 **Fix.** `ProducerMemory` counts each tenant's producers after each topic's fourth. They must leave as much free under the limit as they hold, and without tenants they stop at the limit.
-An heir gets an eighth more, for writers that restart. A tenant that nears its share has its idle producers forgotten after 10 minutes, so that it isn't locked out for a day.
+The last of a tenant's room, an eighth of the limit at most, is an allowance that only its own new producers use up. An inheritance renews it.
 Groups that belong to no tenant now stop growing when they alone fill the limit.
 
 **Test.** `ProducerMemoryTest`, and `TopicLimitTest.newProducersCannotFillTheHeapEither`, which used to demand that producers may take the reserve.
 
-**Cost.** New producers are refused sooner, and a retry that is over 10 minutes old can be stored twice while its tenant is short of memory, as in a topic with 5,000 producers.
+**Cost.** New producers are refused sooner, and a tenant that has used up its room may wait a day for its old ones to be forgotten. On a full node the allowances come out of the reserve, and on a nearly full one they can take the last room for new topics.
 A node that has used over a quarter of its limit goes over its topics every 20 s. Each topic's first four producers, groups' offsets and indexes [can still grow into the reserve](kb21-holes-in-the-reserve.md).
 
 **Wrong guesses.** Stopping everybody at the limit looked enough. But an heir is often over its limit, and would have refused every writer that restarted after the failover.
+
+The first fix had three faults of its own, which independent testing found. Each now has a case in `ProducerMemoryTest` that fails with that fix.
+
+- It gave an heir an eighth more, but still wanted a tenant to leave as much free as it held. After one kill, heirs at 60% of their limits refused all of a tenant's restarted writers.
+- A neighbour's topics could take all the free room. A tenant whose producers held 3% of the limit was then refused new ones.
+- It forgot idle producers after 10 minutes while their tenant was short of room, to spare it a day's wait. A failover or a neighbour could set that off in a topic with five producers,
+  and a retry was then stored twice. A refusal is better than a wrong answer, so that is gone.

@@ -117,7 +117,7 @@ public final class Owner implements Logs.Listener {
         latencies = new AppendLatencies(state, totals.appends());
         quotas = new TopicQuotas(self, state.topics, state::servedRanges, environment.network(), environment.clock());
         TopicStore store = new TopicStore(state, environment, settings.memory(), quotas, checkpointer::cutEntry);
-        producers = new ProducerMemory(state, store, settings.memory(), environment.clock());
+        producers = new ProducerMemory(state, settings.memory());
         handler = new RequestHandler(state, environment, producers, waiting, store, latencies, grants, this::carry);
         carriers = new Carriers(state, environment, handler, store);
         feeds = new Feeds(state, environment, handler, store);

@@ -457,12 +457,7 @@ public final class Topic implements RingItem {
 
     /** Says whether it forgot any. The topic must then be written whole, so that a replay forgets the same ones. */
     public boolean forgetIdleProducers(long wallMillis, long nowNanos) {
-        return TopicProducers.forgetIdle(this, wallMillis, nowNanos, false);
-    }
-
-    /** The same, but it waits only for {@link Append#SURELY_REMEMBERED}, counted from an earlier call. */
-    public boolean forgetIdleProducersEarly(long wallMillis, long nowNanos) {
-        return TopicProducers.forgetIdle(this, wallMillis, nowNanos, true);
+        return TopicProducers.forgetIdle(this, wallMillis, nowNanos);
     }
 
     /** No retry of a batch at these offsets will be confirmed. The topic must then be written whole. */

@@ -60,13 +60,13 @@ final class TopicProducers {
                 : producers[known].answerWithoutStoring(append);
     }
 
-    /** Says whether it forgot any. A lack of memory has the same effect as a crowd. */
-    static boolean forgetIdle(Topic topic, long wallMillis, long nowNanos, boolean lacksMemory) {
+    /** Says whether it forgot any. */
+    static boolean forgetIdle(Topic topic, long wallMillis, long nowNanos) {
         ProducerState[] producers = topic.producers;
         int before = producers.length;
         int kept = 0;
         for (ProducerState producer : producers) {
-            if (producer.hasExpired(wallMillis / 1000, nowNanos, lacksMemory || before >= CROWD)
+            if (producer.hasExpired(wallMillis / 1000, nowNanos, before >= CROWD)
                     && topic.openTransactionOf(producer.id) == null) {
                 topic.forgottenThroughSeconds = Math.max(topic.forgottenThroughSeconds, producer.lastWriteSeconds());
             } else {

@@ -48,21 +48,56 @@ class ProducerMemoryTest {
     }
 
     @Test
-    void onlyATenantThatLacksRoomHasIdleProducersForgottenEarlyAndNeverWithinTenMinutes() {
+    void anHeirTakesATenantsWritersThatRestartButNoFlood() {
+        Scenario.idle(SMALL, s -> {
+            GroupMemoryTest.addTenants(s);
+            String topic = topicAt(s, s.cluster.nodes.get(0), "a.");
+            for (NodeHost node : s.cluster.nodes) {
+                assertThat(start(s, topicAt(s, node, "a."), 0, 600)).containsOnly(Outcome.OK);
+            }
+
+            loseOwnerOf(s, topic);
+
+            assertThat(start(s, topic, 600, 100)).containsOnly(Outcome.OK);
+            assertThat(start(s, topic, 700, 300).subList(200, 300)).containsOnly(Outcome.TOO_MANY_PRODUCERS);
+        });
+    }
+
+    @Test
+    void aNeighboursTopicsAndProducersLeaveATenantRoomForNewProducers() {
+        Scenario.idle(SMALL, s -> {
+            NodeHost node = GroupMemoryTest.addTenants(s);
+            String sound = topicAt(s, node, "a.");
+            assertThat(start(s, sound, 0, 100)).containsOnly(Outcome.OK);
+            int topics = 0;
+            while (start(s, topicAt(s, node, "b." + topics + "."), 0, 1).contains(Outcome.OK)) {
+                assertThat(++topics).isLessThan(FLOOD);
+            }
+            String flooded = topicAt(s, node, "b.0.");
+            assertThat(start(s, flooded, 0, 400).subList(250, 400)).containsOnly(Outcome.TOO_MANY_PRODUCERS);
+            s.world.runFor(45 * World.SECOND);
+
+            assertThat(start(s, sound, 100, 100)).containsOnly(Outcome.OK);
+            assertThat(start(s, flooded, 400, 1)).containsOnly(Outcome.TOO_MANY_PRODUCERS);
+        });
+    }
+
+    @Test
+    void aLackOfMemoryMakesNoTopicForgetItsProducersEarly() {
         Scenario.idle(0, null, SMALL, s -> {
             NodeHost node = GroupMemoryTest.addTenants(s);
-            String careless = topicAt(s, node, "a.");
+            String crowded = topicAt(s, node, "a.");
+            String small = topicAt(s, node, "a.small.");
             String others = topicAt(s, node, "b.");
             start(s, others, 0, 100);
-            start(s, careless, 0, FLOOD);
+            start(s, small, 0, 5);
+            assertThat(start(s, crowded, 0, FLOOD)).contains(Outcome.TOO_MANY_PRODUCERS);
 
-            s.world.runFor(Append.SURELY_REMEMBERED.toNanos());
-            assertThat(repeatSecondBatch(s, careless).offset()).isEqualTo(1);
-            assertThat(start(s, careless, FLOOD, 1)).containsOnly(Outcome.TOO_MANY_PRODUCERS);
-            s.world.runFor(Duration.ofMinutes(2).toNanos());
+            s.world.runFor(Append.SURELY_REMEMBERED.plus(Duration.ofMinutes(3)).toNanos());
 
-            assertThat(start(s, careless, FLOOD, 100)).containsOnly(Outcome.OK);
-            assertThat(repeatSecondBatch(s, others).offset()).isEqualTo(1);
+            for (String topic : List.of(small, crowded, others)) {
+                assertThat(repeatSecondBatch(s, topic).offset()).as(topic).isEqualTo(1);
+            }
         });
     }
 

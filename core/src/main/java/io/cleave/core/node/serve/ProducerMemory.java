@@ -1,6 +1,5 @@
 package io.cleave.core.node.serve;
 
-import io.cleave.core.Clock;
 import io.cleave.core.access.Scope;
 import io.cleave.core.access.TenantPrefixes;
 import io.cleave.core.access.Token;
@@ -9,7 +8,6 @@ import io.cleave.core.ring.HashRange;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicMemory;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,17 +15,16 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shares out a node's memory for {@linkplain Topic#crowdHeapBytes crowds of producers}, and keeps them out of the reserve for
- * failovers. A topic belongs to a tenant, as {@link TenantPrefixes} says, or to nobody. A tenant's crowds must leave as much free
- * as they hold, so others always find room. Well before newcomers are refused, idle producers are forgotten early.
+ * Shares out a node's memory for {@linkplain Topic#crowdHeapBytes crowds of producers}. A topic belongs to a tenant, as {@link
+ * TenantPrefixes} says, or to nobody. A tenant's crowds must leave as much free as they hold, so others always find room.
+ *
+ * <p>A failover or a neighbour can take that room away at once. So the last of it is the tenant's allowance, which only its own
+ * new producers use up. Nobody is forgotten to make room, since a retry would then be stored twice.
  *
  * <p>It goes over all topics now and then to count, but not while there is so much room that nobody could be near a share.
  */
 public final class ProducerMemory {
     private static final int TOPICS_PER_STEP = 1024;
-
-    /** A step that searches crowds visits fewer topics, and so adds little to the log. */
-    private static final int CROWD_BYTES_WORTH_A_TOPIC = 1024;
 
     private static final long STEP_GAP_NANOS = Duration.ofMillis(5).toNanos();
     private static final long SWEEP_GAP_NANOS = Duration.ofSeconds(20).toNanos();
@@ -35,10 +32,11 @@ public final class ProducerMemory {
     /** Counting starts at this fraction of the limit. Nobody is short of room below a third. */
     private static final int COUNTED_FROM = 4;
 
-    /** This fraction of the limit is for the writers that restart while an heir is full, and as much for small crowds on any full node. */
+    /** No allowance is more than this fraction of the limit, since it may come out of the reserve for failovers. */
     private static final int ALLOWANCE = 8;
 
-    private static final int MIN_PARTS_OF_THE_ALLOWANCE = 8;
+    /** Tenants that hold little get equal parts of this fraction of the limit. */
+    private static final int SMALL_ALLOWANCES = 4;
 
     /** No token has this name. */
     private static final String NOBODY = "";
@@ -68,9 +66,7 @@ public final class ProducerMemory {
     }
 
     private final OwnerState state;
-    private final TopicStore store;
     private final TopicMemory memory;
-    private final Clock clock;
 
     /** As the latest whole sweep found it, with what has changed here since. */
     private Count count = new Count(List.of());
@@ -82,15 +78,12 @@ public final class ProducerMemory {
     private long dueAtNanos = Long.MIN_VALUE;
     private boolean hasMissedTopics;
 
-    /** The limit, or what an inheritance has made of it. */
-    private long ceilingBytes;
+    /** What is left of each tenant's allowance. One that isn't here has all of it. */
+    private final Map<String, Long> allowances = new HashMap<>();
 
-    public ProducerMemory(OwnerState state, TopicStore store, TopicMemory memory, Clock clock) {
+    public ProducerMemory(OwnerState state, TopicMemory memory) {
         this.state = state;
-        this.store = store;
         this.memory = memory;
-        this.clock = clock;
-        ceilingBytes = memory.limitBytes();
     }
 
     boolean admitsNewcomerTo(Topic topic) {
@@ -102,7 +95,12 @@ public final class ProducerMemory {
         }
         String tenant = count.tenantOf(topic);
         long held = count.heldBy(tenant);
-        return isLittle(held) || freeBytes() > (tenant.equals(NOBODY) ? 0 : held);
+        long free = memory.limitBytes() - state.topicHeapBytes();
+        long room = tenant.equals(NOBODY) ? free : (free - held) / 2;
+        long whole = wholeAllowance(held);
+        long left = Math.min(whole, Math.max(room, allowances.getOrDefault(tenant, whole)));
+        allowances.put(tenant, left);
+        return left > 0;
     }
 
     /** @param bytesBefore the topic's {@link Topic#crowdHeapBytes} before the change */
@@ -110,6 +108,7 @@ public final class ProducerMemory {
         int more = topic.crowdHeapBytes() - bytesBefore;
         if (more != 0) {
             count.add(topic, more);
+            allowances.computeIfPresent(count.tenantOf(topic), (tenant, left) -> left - more);
             if (recount != null && topic.hash() < nextHash) {
                 recount.add(topic, more);
             }
@@ -118,14 +117,12 @@ public final class ProducerMemory {
 
     /** A range has come, with its topics. */
     public void adopted() {
-        ceilingBytes = highestCeiling();
         hasMissedTopics = true;
         dueAtNanos = Long.MIN_VALUE;
     }
 
     /** Does what is due, and returns when to be called again. Heartbeats wake the node often enough to begin a sweep. */
     public long step(long nowNanos) {
-        ceilingBytes = Math.min(ceilingBytes, highestCeiling());
         if (recount == null && isSweepDue(nowNanos)) {
             recount = new Count(state.table().tokens());
             nextHash = Long.MIN_VALUE;
@@ -133,7 +130,7 @@ public final class ProducerMemory {
             hasMissedTopics = false;
         }
         if (recount != null && nowNanos >= dueAtNanos) {
-            sweepSome(recount, nowNanos);
+            sweepSome(recount);
             dueAtNanos = nowNanos + (recount == null && !hasMissedTopics ? SWEEP_GAP_NANOS : STEP_GAP_NANOS);
         }
         return recount == null ? Long.MAX_VALUE : dueAtNanos;
@@ -146,55 +143,37 @@ public final class ProducerMemory {
                     ? count
                     : new Count(state.table().tokens());
             count.byTenant.clear();
+            allowances.clear();
             dueAtNanos = Long.MIN_VALUE;
             return false;
         }
         return nowNanos >= dueAtNanos || count.tokens != state.table().tokens();
     }
 
-    private void sweepSome(Count counting, long nowNanos) {
-        List<Topic> thinned = new ArrayList<>();
-        long wallMillis = clock.wallMillis();
-        boolean mayWrite = !state.log.isBehind() && !state.log.isOutOfSpace();
+    private void sweepSome(Count counting) {
         int[] work = {0};
         long through = state.topics.scan(new HashRange(nextHash, Long.MAX_VALUE), 0, (item, stamp) -> {
             if (item instanceof Topic topic && topic.crowdHeapBytes() > 0) {
-                int before = topic.crowdHeapBytes();
-                if (mayWrite && isShortOfRoom(topic) && state.serves(topic.hash())) {
-                    work[0] += before / CROWD_BYTES_WORTH_A_TOPIC;
-                    if (topic.forgetIdleProducersEarly(wallMillis, nowNanos)) {
-                        count.add(topic, (long) topic.crowdHeapBytes() - before);
-                        thinned.add(topic);
-                    }
-                }
                 counting.add(topic, topic.crowdHeapBytes());
             }
             return ++work[0] < TOPICS_PER_STEP;
         });
-        thinned.forEach(store::replaceWith);
         nextHash = through + 1;
         if (through == Long.MAX_VALUE) {
+            renewAllowances(counting);
             count = counting;
             recount = null;
         }
     }
 
-    private boolean isShortOfRoom(Topic topic) {
-        String tenant = count.tenantOf(topic);
-        long held = count.heldBy(tenant);
-        return !isLittle(held) && freeBytes() <= (tenant.equals(NOBODY) ? held / 2 : 2 * held);
+    /** What a tenant turns out to have lost is free again. What it has inherited has writers that may restart, and need as much. */
+    private void renewAllowances(Count found) {
+        allowances.keySet().retainAll(found.byTenant.keySet());
+        allowances.replaceAll((tenant, left) -> left + Math.abs(found.heldBy(tenant) - count.heldBy(tenant)));
     }
 
-    private boolean isLittle(long heldBytes) {
-        return heldBytes
-                < memory.limitBytes() / ALLOWANCE / Math.max(MIN_PARTS_OF_THE_ALLOWANCE, count.byTenant.size());
-    }
-
-    private long freeBytes() {
-        return ceilingBytes - state.topicHeapBytes();
-    }
-
-    private long highestCeiling() {
-        return Math.max(memory.limitBytes(), state.topicHeapBytes() + memory.limitBytes() / ALLOWANCE);
+    private long wholeAllowance(long heldBytes) {
+        long equalPart = memory.limitBytes() / SMALL_ALLOWANCES / Math.max(1, count.byTenant.size());
+        return Math.min(memory.limitBytes() / ALLOWANCE, Math.max(heldBytes, equalPart));
     }
 }
