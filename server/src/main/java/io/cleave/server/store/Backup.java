@@ -31,15 +31,16 @@ public record Backup(long takenAtMs, boolean running, Snapshot table, List<Znode
     public record Znode(String path, byte[] data) {}
 
     public static Backup take(StoreSession session) {
-        return take(session, false);
+        return take(session, false, new FirstMark(session), () -> {});
     }
 
     /**
      * Reads until the table and the store's record are the same before and after, so that the chains go with them.
      *
      * @param evenIfBarred whether an operator wants this very copy, although the cluster doesn't use it
+     * @param checkMayBeComplete throws if a stopped cluster mustn't be backed up. The store hasn't been marked by then
      */
-    public static Backup take(StoreSession session, boolean evenIfBarred) {
+    public static Backup take(StoreSession session, boolean evenIfBarred, FirstMark mark, Runnable checkMayBeComplete) {
         Layout layout = new Layout(session.root());
         TableReader reader = new TableReader(session);
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
@@ -50,8 +51,13 @@ public record Backup(long takenAtMs, boolean running, Snapshot table, List<Znode
                 throw new StoreException("a fork of this store is unfinished; start a coordinator of the new cluster");
             }
             boolean running = session.call(client -> client.exists(layout.lease(), false)) != null
-                    || !stillRunning(table.snapshot()).isEmpty();
-            markIfFirst(session, table);
+                    || !RunningProcesses.of(table.snapshot(), session.keys()).isEmpty();
+            if (!running) {
+                checkMayBeComplete.run();
+            }
+            if (!mark.place(table)) {
+                continue;
+            }
             List<String> own = session.ownNodes();
             List<Znode> others = session.call(client -> readOthers(client, layout, own));
             Fence unchanged = Fence.ofRecord(session, stored).andAtVersion(layout.table(), table.version());
@@ -63,14 +69,6 @@ public record Backup(long takenAtMs, boolean running, Snapshot table, List<Znode
             }
         }
         throw new StoreException("the table keeps changing; try again when no split or failover is under way");
-    }
-
-    /** An earlier backup's mark protects this one too. Without any, old copies could go before this one has been saved. */
-    private static void markIfFirst(StoreSession session, Table table) {
-        Layout layout = new Layout(session.root());
-        byte[] mark = MARK_FORMAT.encode(new BackupMark(table.version(), System.currentTimeMillis()));
-        Fence.whileExists(session, layout.marker(table.clusterId()))
-                .attempt(List.of(session.creation(layout.newestBackup(), mark)));
     }
 
     /** Tells the cluster that this has been saved, so that it may let go of what only earlier backups need. */
@@ -137,25 +135,6 @@ public record Backup(long takenAtMs, boolean running, Snapshot table, List<Znode
                 .map(Znode::data)
                 .findFirst()
                 .orElse(new byte[0]));
-    }
-
-    static void checkStopped(Snapshot table) {
-        List<Address> running = stillRunning(table);
-        if (!running.isEmpty()) {
-            throw new StoreException("stop every node and coordinator first; these still listen: " + running);
-        }
-    }
-
-    /** The peer ports of the table's nodes and leader at which something listens. */
-    private static List<Address> stillRunning(Snapshot table) {
-        return Stream.concat(
-                        Stream.of(table.leader().peer()),
-                        table.members().stream().map(member -> member.info().peer()))
-                .distinct()
-                .toList()
-                .parallelStream()
-                .filter(Backup::listens)
-                .toList();
     }
 
     static boolean listens(Address address) {

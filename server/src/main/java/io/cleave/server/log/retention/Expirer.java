@@ -70,7 +70,8 @@ public final class Expirer {
         Set<Integer> withOlderLogs = new HashSet<>();
         Map<Integer, Map<Long, Chain>> removable = new HashMap<>();
         Map<Long, Long> wantedBelow = new HashMap<>();
-        BackupMark backup = null;
+        BackupMark backup = scheduler.await(chains.recentBackup());
+        long backupAgeMs = ages.ageMsOf(backup);
         for (long logId : survey.logIds()) {
             Incarnation writer = Incarnation.ofLog(logId);
             boolean blocksLaterLogs = true;
@@ -80,8 +81,7 @@ public final class Expirer {
                         chains.update(logId, chain -> ages.raise(logId, chain).checkpointed(checkpoint)));
                 long released = table.rounds().droppableBelow(logId);
                 if (!withoutOld(left, writer, table, released).equals(left)) {
-                    backup = backup == null ? scheduler.await(chains.recentBackup()) : backup;
-                    long below = Math.min(released, backup.neededFrom(logId, table.retention(), survey.storeMillis()));
+                    long below = Math.min(released, backup.neededFrom(logId, table.retention(), backupAgeMs));
                     left = fence.drop(logId, chain -> withoutOld(chain, writer, table, below))
                             .orElse(left);
                 }
@@ -160,11 +160,19 @@ public final class Expirer {
         return keeper == self || (deputy == self && !table.isLive(Incarnation.ofLog(logId)));
     }
 
-    /** A node that has missed a commit could go by a retention that an operator has since lengthened. */
-    private Table awaitVersion(Supplier<Table> tables, long version) throws InterruptedException, TimeoutException {
+    /**
+     * A node that has missed a commit could go by a retention that an operator has since lengthened. One whose gossip is
+     * always late never catches up while rounds go on, so it looks in the store at what it has missed.
+     */
+    private Table awaitVersion(Supplier<Table> tables, long version)
+            throws InterruptedException, ExecutionException, TimeoutException {
         long began = scheduler.nanos();
         while (tables.get().version() < version) {
             if (scheduler.nanos() - began > CATCH_UP_TIMEOUT.toNanos()) {
+                Table late = tables.get();
+                if (new RetentionFence(late, chains, scheduler).holdsThrough(version)) {
+                    return late;
+                }
                 throw new TimeoutException("this node hasn't yet seen version " + version + " of the table");
             }
             scheduler.sleepNanos(CATCH_UP_POLL.toNanos());
