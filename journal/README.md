@@ -490,3 +490,5 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Streams and Connect shut down if they started while a topic had no owner](bugs/streams-dies-at-start.md) | fixed |
 | [A wrong clock released what the newest backup needed](bugs/wrong-clock-spoils-backup.md) | fixed |
 | [A node whose gossip was always late expired nothing](bugs/late-gossip-stops-expiry.md) | fixed |
+| [A new feed skipped a compacted member's later records](bugs/new-feed-skips-compacted-records.md) | fixed |
+| [A salvaged member's new records missed its feed](bugs/salvaged-member-skips-feed.md) | fixed |
