@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StartingPoints {
     private static final short COMMIT_VERSION = 7;
+    private static final short KAFKAJS_OFFSET_FETCH = 4;
     private static final int BYTES_PER_PARTITION = 160;
 
     /** A member that hasn't fetched from the end by then has gone elsewhere. */
@@ -55,6 +56,9 @@ public final class StartingPoints {
     /** Then a fetch could be either's. */
     private boolean servesSeveralGroups;
 
+    /** Only kafkajs does. For any other member, another connection's fetch is another program's. */
+    private boolean fetchesOverASecondConnection;
+
     private long notedAtNanos;
 
     /** @param client the same for all of a client's connections */
@@ -77,6 +81,7 @@ public final class StartingPoints {
         if (membership == null || !membership.group().equals(group)) {
             return;
         }
+        fetchesOverASecondConnection = response.version() == KAFKAJS_OFFSET_FETCH;
         for (var topic : response.parse(new OffsetFetchResponseData()).topics()) {
             for (var partition : topic.partitions()) {
                 if (partition.errorCode() == Errors.NONE.code() && partition.committedOffset() < 0) {
@@ -145,7 +150,8 @@ public final class StartingPoints {
         if (partition == null || partition.end < 0) {
             return false;
         }
-        boolean begins = offset == partition.end && (isOwnConnection || !partition.knowsOtherOffsets);
+        boolean isMembers = isOwnConnection || (fetchesOverASecondConnection && !partition.knowsOtherOffsets);
+        boolean begins = offset == partition.end && isMembers;
         if (begins || isOwnConnection) {
             unstarted.remove(key);
             all.memory.giveBack(bytesOf(key));
