@@ -55,6 +55,9 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [`cleave mirror check` can call a compacted topic's copy whole after the topic was made anew](bugs/mirror-check-trusts-old-notes.md) | partly fixed |
 | [With a size limit and kept records, regular backups keep the status failing and the disks over the limit](bugs/regular-backups-lift-size-limit.md) | open |
 | [`cleave topic undelete` refuses a long-lived topic whose records are still on disk](bugs/undelete-refuses-long-lived.md) | open |
+| [A home that is cut off from the other nodes keeps its kafkajs clients](bugs/cut-off-home-strands-kafkajs.md) | open |
+| [Java's consumer can dial a frozen node many times before it asks another](bugs/java-consumer-redials-frozen-node.md) | open |
+| [A Sarama group that begins at the oldest record could be given the end as its starting point](bugs/oldest-group-starts-at-end.md) | partly fixed |
 | [On BookKeeper, records couldn't be read while the metadata store was away](bugs/bookkeeper-reads-need-the-store.md) | a limit of the fault model |
 | [A commit for a deleted topic made its group skip a new topic's records](bugs/commit-reaches-new-topic.md) | settled |
 | [A retry is stored twice once its topic has forgotten the producer](bugs/forgotten-producer-stores-twice.md) | settled |

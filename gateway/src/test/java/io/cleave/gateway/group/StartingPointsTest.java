@@ -46,6 +46,21 @@ class StartingPointsTest {
     private final StartingMembers all = new StartingMembers(memory, owners);
     private final StartingPoints member = new StartingPoints(all, CLIENT, forwarder);
 
+    /** This one is kafkajs's. */
+    private short offsetFetchVersion = 4;
+
+    @Test
+    void anotherProgramsFetchIsNotTakenForASaramaMembers() {
+        offsetFetchVersion = 1;
+        begin("g", -1, ListOffsetsRequest.LATEST_TIMESTAMP);
+        fetch(CLIENT, null, END);
+        assertThat(stored).isEmpty();
+
+        fetch(CLIENT, member, END);
+
+        assertThat(stored).containsExactly(END);
+    }
+
     @Test
     void aMemberThatAskedOnlyForTheEndMayFetchOverAnotherOfItsClientsConnections() {
         begin("g", -1, ListOffsetsRequest.LATEST_TIMESTAMP);
@@ -95,7 +110,7 @@ class StartingPointsTest {
                 .setName("t")
                 .setPartitions(List.of(new OffsetFetchResponsePartition().setCommittedOffset(committed)));
         member.fetchedOffsets(
-                group, RawMessage.of(new OffsetFetchResponseData().setTopics(List.of(offsets)), (short) 4));
+                group, RawMessage.of(new OffsetFetchResponseData().setTopics(List.of(offsets)), offsetFetchVersion));
         for (long time : questions) {
             long answer = time == ListOffsetsRequest.LATEST_TIMESTAMP ? END : 0;
             member.told(new ListOffsetsCall.Question(

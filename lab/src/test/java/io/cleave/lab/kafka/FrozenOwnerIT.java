@@ -36,6 +36,13 @@ class FrozenOwnerIT {
     private static final int RECORDS = 300;
     private static final Map<String, Object> IMPATIENT = Map.of("request.timeout.ms", 3000);
 
+    /**
+     * Java's consumer waits equally long before it dials a silent leader again and before it asks for metadata, and asks
+     * whichever node it is dialling. So by default only chance ever makes it ask a node that runs.
+     */
+    private static final Map<String, Object> IMPATIENT_READER =
+            Map.of("request.timeout.ms", 3000, "retry.backoff.max.ms", 100);
+
     /** This cluster never evicts, so nobody can say what the frozen owner's topics are. */
     @Test
     void aListThatWouldLackAFrozenOwnersTopicsFails(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)
@@ -65,7 +72,7 @@ class FrozenOwnerIT {
         try (Stock stock = new Stock(LocalCluster.start(folder, spec));
                 CleaveClient client = CleaveClient.connect(stock.cluster().bootstrapServers());
                 var producer = stock.producer(IMPATIENT);
-                var consumer = stock.consumer(IMPATIENT)) {
+                var consumer = stock.consumer(IMPATIENT_READER)) {
             producer.send(new ProducerRecord<>(TOPIC, "stock, before")).get();
             client.append(TOPIC, "own, before".getBytes(UTF_8)).join();
             consumer.assign(List.of(Stock.partition(TOPIC)));
