@@ -50,3 +50,8 @@ cleanly instead, which writes out the index.)
   A timeout of minutes would remove the chance, and with it the meaning of "nobody was evicted".
 - A user's `kcat -C` that starts while its topic's owner is silent ends with "Leader not available". Saying that the topic
   exists without having heard so would be a guess.
+
+## A limit on the clock beside the simulations
+
+`TopicLimitTest.aCrowdOfProducersIsNotSearchedAgainForEachRefusedBatch` takes 7 s alone, and passed its limit of 60 s in two of five full builds. The first was put down to other jobs on the machine,
+which was a wrong guess, since the second had none. The build's own simulations keep about a hundred threads busy. The same limit now applies to the CPU time of the test's thread.

@@ -4,7 +4,7 @@ Status: open.
 
 **Found by** `FrozenOwnerIT.clientsGoOnWhileTheOwnerIsStillFrozen`, whose consumer once read nothing for a minute although the heirs were serving within two seconds.
 
-**Cause.** The client's log shows it dialling the frozen node after each timeout, and asking no other node meanwhile, so no server can help it.
+**Cause.** That run had no log of the client, so its cause is inferred. In later runs the log shows it dialling the frozen node after each timeout, and asking no other node meanwhile, so no server can help it.
 Its waits before a reconnection and before a request for metadata both grow to about a second. That their jitter then decides is inferred from the times.
 
 **What was changed.** Only the test, whose consumer now has `retry.backoff.max.ms=100`. Its fault, limit and assertions are the same.
@@ -15,4 +15,4 @@ These are the consumer's timeouts in each of 14 runs.
 
 **A wrong guess** was the test's pause between polls. The client also stayed with the frozen node when it had a whole second for asking.
 
-Known issue: a consumer with default settings still behaves so. This wasn't run against Kafka.
+Known issue: a consumer with default settings still behaves so. This wasn't run against Kafka. No test is marked as expected to fail, since the client's own randomness decides each run.

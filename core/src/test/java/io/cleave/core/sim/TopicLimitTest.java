@@ -17,6 +17,8 @@ import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.TopicMemory;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,7 +30,6 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
 /** Five nodes with six partitions each, and memory for about 180 topics besides the reserve. */
 class TopicLimitTest {
@@ -187,10 +188,14 @@ class TopicLimitTest {
         });
     }
 
-    /** The limit only tells a few looks at the crowd, which take seconds, from one for each batch, which take minutes. */
+    /**
+     * The limit only tells a few looks at the crowd, which take seconds, from one for each batch, which take minutes. It is on
+     * this thread's work, since the simulations beside it can leave it a tenth of a core.
+     */
     @Test
-    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void aCrowdOfProducersIsNotSearchedAgainForEachRefusedBatch() {
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        long workedBefore = threads.getCurrentThreadCpuTime();
         Scenario.idle(ClusterShape.plain(), s -> {
             NodeHost node = s.ownerOf("shared");
             List<Append> crowd = IntStream.range(0, 10_000)
@@ -203,6 +208,9 @@ class TopicLimitTest {
                 List<Appended> answers =
                         s.awaitAnswer(answer -> node.call(broker -> broker.append(Broker.NO_RING, flood, answer)));
                 assertThat(Set.copyOf(answers)).containsExactly(Appended.without(Outcome.TOO_MANY_PRODUCERS));
+                assertThat(Duration.ofNanos(threads.getCurrentThreadCpuTime() - workedBefore))
+                        .isPositive()
+                        .isLessThan(Duration.ofSeconds(60));
             }
         });
     }

@@ -38,7 +38,7 @@ class FrozenOwnerIT {
 
     /**
      * Java's consumer waits equally long before it dials a silent leader again and before it asks for metadata, and asks
-     * whichever node it is dialling. So by default only chance ever makes it ask a node that runs.
+     * whichever node it is dialling. By default it can therefore take many timeouts to ask a node that runs.
      */
     private static final Map<String, Object> IMPATIENT_READER =
             Map.of("request.timeout.ms", 3000, "retry.backoff.max.ms", 100);
