@@ -53,5 +53,5 @@ cleanly instead, which writes out the index.)
 
 ## A limit on the clock beside the simulations
 
-`TopicLimitTest.aCrowdOfProducersIsNotSearchedAgainForEachRefusedBatch` takes 7 s alone, and passed its limit of 60 s in two of five full builds. The first was put down to other jobs on the machine,
+`TopicLimitTest.aCrowdOfProducersIsNotSearchedAgainForEachRefusedBatch` takes 7 s alone, and exceeded its limit of 60 s in two of five full builds. The first was put down to other jobs on the machine,
 which was a wrong guess, since the second had none. The build's own simulations keep about a hundred threads busy. The same limit now applies to the CPU time of the test's thread.

@@ -25,3 +25,6 @@ The first fix had three faults of its own, which independent testing found. Each
 - A neighbour's topics could take all the free room. A tenant whose producers held 3% of the limit was then refused new ones.
 - It forgot idle producers after 10 minutes while their tenant was short of room, to spare it a day's wait. A failover or a neighbour could set that off in a topic with five producers,
   and a retry was then stored twice. A refusal is better than a wrong answer, so that is gone.
+
+A review asked for the check that a flooding tenant is still refused minutes later, and that failed: one more producer got in, once. The first sweep found a producer from before the counting began,
+and took it for an inherited one. Only a sweep after an adoption now adds what it finds to an allowance.

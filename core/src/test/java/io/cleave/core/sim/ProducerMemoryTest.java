@@ -98,6 +98,7 @@ class ProducerMemoryTest {
             for (String topic : List.of(small, crowded, others)) {
                 assertThat(repeatSecondBatch(s, topic).offset()).as(topic).isEqualTo(1);
             }
+            assertThat(start(s, crowded, FLOOD, 1)).containsOnly(Outcome.TOO_MANY_PRODUCERS);
         });
     }
 

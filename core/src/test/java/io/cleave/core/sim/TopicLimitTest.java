@@ -30,6 +30,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Five nodes with six partitions each, and memory for about 180 topics besides the reserve. */
 class TopicLimitTest {
@@ -190,12 +191,16 @@ class TopicLimitTest {
 
     /**
      * The limit only tells a few looks at the crowd, which take seconds, from one for each batch, which take minutes. It is on
-     * this thread's work, since the simulations beside it can leave it a tenth of a core.
+     * this thread's work, since the simulations beside it compete for the cores. The timeout only ends a hang.
      */
     @Test
+    @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void aCrowdOfProducersIsNotSearchedAgainForEachRefusedBatch() {
         ThreadMXBean threads = ManagementFactory.getThreadMXBean();
         long workedBefore = threads.getCurrentThreadCpuTime();
+        Runnable checkWork = () -> assertThat(Duration.ofNanos(threads.getCurrentThreadCpuTime() - workedBefore))
+                .isPositive()
+                .isLessThan(Duration.ofSeconds(60));
         Scenario.idle(ClusterShape.plain(), s -> {
             NodeHost node = s.ownerOf("shared");
             List<Append> crowd = IntStream.range(0, 10_000)
@@ -208,11 +213,10 @@ class TopicLimitTest {
                 List<Appended> answers =
                         s.awaitAnswer(answer -> node.call(broker -> broker.append(Broker.NO_RING, flood, answer)));
                 assertThat(Set.copyOf(answers)).containsExactly(Appended.without(Outcome.TOO_MANY_PRODUCERS));
-                assertThat(Duration.ofNanos(threads.getCurrentThreadCpuTime() - workedBefore))
-                        .isPositive()
-                        .isLessThan(Duration.ofSeconds(60));
+                checkWork.run();
             }
         });
+        checkWork.run();
     }
 
     /** Returns the topics that there was room for. */

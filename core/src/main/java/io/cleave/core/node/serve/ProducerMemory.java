@@ -78,6 +78,9 @@ public final class ProducerMemory {
     private long dueAtNanos = Long.MIN_VALUE;
     private boolean hasMissedTopics;
 
+    /** From an adoption until the end of a sweep that began after it. */
+    private boolean hasInherited;
+
     /** What is left of each tenant's allowance. One that isn't here has all of it. */
     private final Map<String, Long> allowances = new HashMap<>();
 
@@ -118,6 +121,7 @@ public final class ProducerMemory {
     /** A range has come, with its topics. */
     public void adopted() {
         hasMissedTopics = true;
+        hasInherited = true;
         dueAtNanos = Long.MIN_VALUE;
     }
 
@@ -169,7 +173,11 @@ public final class ProducerMemory {
     /** What a tenant turns out to have lost is free again. What it has inherited has writers that may restart, and need as much. */
     private void renewAllowances(Count found) {
         allowances.keySet().retainAll(found.byTenant.keySet());
-        allowances.replaceAll((tenant, left) -> left + Math.abs(found.heldBy(tenant) - count.heldBy(tenant)));
+        allowances.replaceAll((tenant, left) -> {
+            long lost = count.heldBy(tenant) - found.heldBy(tenant);
+            return left + (hasInherited ? Math.abs(lost) : Math.max(0, lost));
+        });
+        hasInherited = hasMissedTopics;
     }
 
     private long wholeAllowance(long heldBytes) {
