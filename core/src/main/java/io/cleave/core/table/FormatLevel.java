@@ -23,10 +23,13 @@ public final class FormatLevel {
     /** The features that {@code formats.md} marks with 5. Commit 3aceeb6 has the levels below it. */
     public static final int FIFTH = 5;
 
+    /** The features that {@code formats.md} marks with 6. Commit af9bb1b has the levels below it. */
+    public static final int SIXTH = 6;
+
     private FormatLevel() {}
 
     /** The highest level that this version can read. */
     public static int newest() {
-        return FIFTH;
+        return SIXTH;
     }
 }
