@@ -23,10 +23,10 @@ Only the last was built, and the costs of the others are estimates.
 
 ## The design
 
-Partition 0 already copies its settings to every other partition before a change is acknowledged. The count now goes with them, which is two or three bytes in each, and no message. `Siblings` asks partition 1 and two more.
+Partition 0 already copies its settings to every other partition before a change is acknowledged. The count now goes with them, which is two or three bytes in each. They hold none [while it is changing](bugs/half-grown-topic-is-shown.md). `Siblings` asks partition 1 and two more.
 
 - If one of them exists, it has the id and the count.
-- If partition 1 doesn't exist, the topic has one partition or doesn't exist. For a request that would create it, that is the same thing, and it is told of one partition without a leader. Java's consumer and producer and librdkafka's producer ask that way by default.
+- If partition 1 doesn't exist, and [nobody is about to create it](bugs/half-created-topic-has-one-partition.md), the topic has one partition or doesn't exist. For a request that would create it, that is the same thing, and it is told of one partition without a leader. Java's consumer and producer and librdkafka's producer ask that way by default.
 - Otherwise there is no answer. Brands now decide only how: librdkafka's request is held, and others are disconnected. A connection that has carried a request of Java's or librdkafka's producer can't be a consumer's, and gets the error.
 
 The count is stored only at format level 2. When the level is raised, each owner goes once through its topics and has the count copied, and a lookup catches any topic that was between owners. Until then such a topic gets no answer, which is slow but right.

@@ -1,16 +1,19 @@
-# Metadata shows a growth that isn't finished
+# Metadata showed a growth that wasn't finished
 
-Status: open.
+Status: fixed.
 
 **Found by** independent testing of 3aceeb6.
 
 **How it showed.** A topic was growing from 2 partitions to 1,024 when the owner of partition 0 fell silent. Metadata gave 1,024, and 2 again once the owner was back.
 
-**Cause.** The older partitions are given the larger count in the round that only prepares the new ones, and `Siblings` takes any sibling's count for a finished one.
+**Cause.** The other partitions were given the larger count in the round that only prepares the new ones, and `Siblings` took any sibling's count for a finished one. A half-created topic was shown in the same way.
 
-**What was tried.** A growth reached partition 1 last, and no count was concluded without that partition's answer. The simulation below then passed. But a growth took more steps, and `ClientFrameFuzzTest` had a request left
-unanswered, for a reason that wasn't found. It also left the count free to fall if the owner failed just after the last step, and left topics whose partitions 0 and 1 share a node without an answer. So it was taken back.
+**Fix.** A growth first takes the count away from every partition, and new partitions begin without one. Once all exist, partition 0 shows the new count, and a second round gives it to the others. The change is confirmed after that round.
+So any count that a sibling holds is the one that partition 0 would give. No format changed, since a count of 0 already meant that it is unknown.
+`Siblings` also concludes nothing from answers of two lives of the name, or if a partition below the count is missing, as during a deletion.
 
-**Tests.** `SiblingsTest.aLargerCountIsConcludedOnlyOnceEveryPartitionExists` is expected to fail.
+**A wrong guess.** An earlier attempt had a growth reach partition 1 last. The count could still fall if the owner failed just after that step. Whichever of two copies changes first, there is a moment when they differ, unless one of them says nothing meanwhile.
 
-Known issue: If the owner of a topic's partition 0 fails for over 3.5 s while the topic grows, Metadata can show the new count, and then the old one again until the growth is finished.
+**Cost.** Creating or growing a topic writes each partition's metadata once more, and takes one more round. If its owner is away for over 3.5 s in the middle, its clients [wait for their metadata](named-producer-held-up.md).
+
+**Tests.** `SiblingWatcher` demands in `PartitionSimulationTest` that no count ever falls. Without the fix 11 of the first 20 seeds failed, and so did `SiblingsTest.aLargerCountIsConcludedOnlyOnceEveryPartitionExists`.

@@ -373,6 +373,7 @@ final class DirectoryMapper {
             case FEED_LAGS -> DirectoryProto.Outcome.OUTCOME_FEED_LAGS;
             case NO_MEMBER -> DirectoryProto.Outcome.OUTCOME_NO_MEMBER;
             case KEY_MISSING -> DirectoryProto.Outcome.OUTCOME_KEY_MISSING;
+            case TOO_FAR_AHEAD -> DirectoryProto.Outcome.OUTCOME_TOO_FAR_AHEAD;
             case TOO_LARGE -> DirectoryProto.Outcome.OUTCOME_TOO_LARGE;
             case TOPIC_QUOTA_EXCEEDED -> DirectoryProto.Outcome.OUTCOME_TOPIC_QUOTA_EXCEEDED;
             case LATE -> DirectoryProto.Outcome.OUTCOME_LATE;
@@ -405,6 +406,7 @@ final class DirectoryMapper {
             case OUTCOME_FEED_LAGS -> Outcome.FEED_LAGS;
             case OUTCOME_NO_MEMBER -> Outcome.NO_MEMBER;
             case OUTCOME_KEY_MISSING -> Outcome.KEY_MISSING;
+            case OUTCOME_TOO_FAR_AHEAD -> Outcome.TOO_FAR_AHEAD;
             case OUTCOME_TOO_LARGE -> Outcome.TOO_LARGE;
             case OUTCOME_TOPIC_QUOTA_EXCEEDED -> Outcome.TOPIC_QUOTA_EXCEEDED;
             case OUTCOME_LATE -> Outcome.LATE;

@@ -59,7 +59,11 @@ public final class PartitionDriver {
         /** Runs the task once a log write that begins after now is durable, and so never if this node has been deposed. */
         void afterConfirmation(Runnable task);
 
-        void store(Topic changed);
+        /** Every partition exists, and has the settings. That may begin a further change. */
+        void finish(Topic first);
+
+        /** No other partition is left. */
+        void finishDeleting(Topic doomed);
     }
 
     private static final long ROUND_NANOS = Duration.ofMillis(100).toNanos();
@@ -270,10 +274,9 @@ public final class PartitionDriver {
         }
         Topic topic = Objects.requireNonNull(owner.served(job.first));
         if (job.change.deleting()) {
-            owner.store(topic.tombstone());
+            owner.finishDeleting(topic);
         } else {
-            topic.repartition(job.change.finished());
-            owner.store(topic);
+            owner.finish(topic);
         }
     }
 }

@@ -29,6 +29,9 @@ public record TopicOrder(
     /** In place of a ticket: the order changes nothing, and is answered with one if it would have to. */
     public static final long WANTS_TICKET = -1;
 
+    /** In a check of partition 1: if that is missing, a client is going to be told that the topic has one partition. */
+    public static final long RELIES_ON_ABSENCE = -2;
+
     public TopicOrder(TopicAction action, PartitionRef partition, int count, long token, TopicSettings settings) {
         this(action, partition, count, token, settings, SettingsEdit.NONE, null);
     }

@@ -153,6 +153,14 @@ public record Append(
     }
 
     public Append stamped(long time, BatchFormat format) {
+        return with(format.stamped(batch, time), time);
+    }
+
+    public Append recoded(int codec, BatchFormat format) {
+        return with(format.recoded(batch, codec), maxTimestamp);
+    }
+
+    private Append with(ByteBuffer changed, long time) {
         return new Append(
                 partition,
                 createsTopic,
@@ -165,7 +173,7 @@ public record Append(
                 resumes,
                 hasKeys,
                 transaction,
-                format.stamped(batch, time));
+                changed);
     }
 
     /** A batch that a node has made of other topics' records. It has no producer. */

@@ -81,6 +81,16 @@ public interface BatchFormat {
     /** A copy whose records all have this time. */
     ByteBuffer stamped(ByteBuffer batch, long appendTime);
 
+    /** Whether a reader that knows only this codec, by Kafka's number for it, couldn't read the batch. */
+    default boolean needsOtherCodecThan(ByteBuffer batch, int codec) {
+        return false;
+    }
+
+    /** A copy with the same records in that codec. It may take a second. */
+    default ByteBuffer recoded(ByteBuffer batch, int codec) {
+        return batch;
+    }
+
     /** The batch that ends a transaction in a topic. It takes one offset. */
     default ByteBuffer marker(long producer, int epoch, boolean commits, long wallMillis) {
         return ByteBuffer.allocate(0);

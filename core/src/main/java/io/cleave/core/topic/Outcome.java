@@ -13,6 +13,8 @@ public enum Outcome {
     TOO_LARGE,
     /** The topic is compacted, and a record has no key. Nothing was stored. */
     KEY_MISSING,
+    /** A record's timestamp is further ahead than its topic allows. Nothing was stored. */
+    TOO_FAR_AHEAD,
     /** The topic is a carrier, and a record's key names none of its members. Nothing was stored. */
     NO_MEMBER,
     /** The topic is a feed, which takes no records from clients and no further partitions, or a carrier that was to grow. */

@@ -21,6 +21,9 @@ public record Partitioning(int count, int target, boolean deleting, long setting
     private static final int DELETING = 1;
     private static final int COPYING_SETTINGS = 2;
 
+    /** Stands for version 0, which is that of a topic without settings. */
+    private static final long ONLY_THE_COUNT = Long.MAX_VALUE;
+
     public static Partitioning ofNewTopic(int partitions) {
         return partitions == 1 ? SINGLE : new Partitioning(0, partitions, false, 0);
     }
@@ -56,12 +59,18 @@ public record Partitioning(int count, int target, boolean deleting, long setting
         return count > 0 && !deleting;
     }
 
+    /** Whether a creation or a growth to so many is over, so that the other partitions know the count too. */
+    public boolean hasReached(int wanted) {
+        boolean isTellingOthers = wanted > 1 && count == target && isCopyingSettings();
+        return isPublished() && count >= Math.min(wanted, target) && !isTellingOthers;
+    }
+
     public Partitioning growingTo(int newTarget) {
         return new Partitioning(count, newTarget, deleting, settingsToCopy);
     }
 
     public Partitioning copyingSettings(long version) {
-        return target == 1 ? this : new Partitioning(count, target, deleting, version);
+        return target == 1 ? this : new Partitioning(count, target, deleting, version == 0 ? ONLY_THE_COUNT : version);
     }
 
     /** Every partition exists, and has the topic's settings. */

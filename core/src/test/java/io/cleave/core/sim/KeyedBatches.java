@@ -102,6 +102,17 @@ final class KeyedBatches implements BatchFormat {
         return batch;
     }
 
+    /** A batch of an odd length stands for one in a foreign codec. */
+    @Override
+    public boolean needsOtherCodecThan(ByteBuffer batch, int codec) {
+        return batch.remaining() % 2 == 1;
+    }
+
+    @Override
+    public ByteBuffer recoded(ByteBuffer batch, int codec) {
+        return ByteBuffer.allocate(2 * batch.remaining()).put(batch.duplicate()).clear();
+    }
+
     static boolean isStubborn(long batchOffset) {
         return batchOffset == 13;
     }

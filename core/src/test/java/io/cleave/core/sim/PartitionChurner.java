@@ -62,6 +62,7 @@ final class PartitionChurner {
         client = new Client(cluster);
         this.topic = topic;
         lastEdit = TopicOrder.of(TopicAction.CHECK, partition(0));
+        new SiblingWatcher(cluster, topic).keepAsking();
         sendOldCopies();
         pauseThenChange();
     }
@@ -88,7 +89,6 @@ final class PartitionChurner {
             configure();
         } else if (target < MAX_PARTITIONS && world.chance(0.5)) {
             target = world.random.nextInt(target, MAX_PARTITIONS) + 1;
-            settings = settings.withPartitions(target);
             orderUntilDecided(TopicOrder.of(TopicAction.GROW, partition(0).inLife(life), target), result -> {
                 expect(result, Outcome.OK, Outcome.ALREADY_EXISTS);
                 goOn();
@@ -110,7 +110,7 @@ final class PartitionChurner {
         repeat(partition(0), asking(wish), result -> result.outcome() == Outcome.NEEDS_TICKET, ticket -> {
             lastEdit = wish.withTicketFrom(ticket);
             settings = edit.applyTo(settings, ticket.token());
-            repeat(partition(0), asking(lastEdit), result -> result.settings().equals(settings), result -> {
+            repeat(partition(0), asking(lastEdit), this::hasTheSettings, result -> {
                 spent.add(configuration());
                 goOn();
             });
@@ -150,7 +150,6 @@ final class PartitionChurner {
                     life = result.found().life();
                     world.require(lives.add(life), () -> topic + " got an id that it had before");
                     target = count;
-                    settings = settings.withPartitions(count > 1 ? count : 0);
                     Arrays.fill(records, 0);
                     goOn();
                 });
@@ -170,20 +169,30 @@ final class PartitionChurner {
             world.require(
                     target == 0 || result.found().equals(new TopicInfo(topic, life, target)),
                     () -> "%s should have %d partitions, but is %s".formatted(topic, target, result.topic()));
-            orderUntilDecided(configuration(), copied -> checkSettings(0));
+            orderUntilDecided(
+                    configuration(),
+                    copied -> checkSettings(0, result.settings().version()));
         });
     }
 
-    private void checkSettings(int index) {
+    private boolean hasTheSettings(TopicResult result) {
+        return result.settings().values().equals(settings.values())
+                && result.settings().tickets().equals(settings.tickets());
+    }
+
+    /** @param version that of partition 0, which a growth raises too */
+    private void checkSettings(int index, long version) {
         if (index == target) {
             check(0);
             return;
         }
         orderUntilDecided(TopicOrder.of(TopicAction.CHECK, partition(index)), result -> {
             world.require(
-                    result.settings().equals(settings),
+                    hasTheSettings(result)
+                            && result.settings().version() == version
+                            && result.settings().partitions() == (target > 1 ? target : 0),
                     () -> "%s partition %d has %s, not %s".formatted(topic, index, result.settings(), settings));
-            checkSettings(index + 1);
+            checkSettings(index + 1, version);
         });
     }
 

@@ -4,7 +4,6 @@ import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.OperatorRequest;
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.lifecycle.Siblings;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.TopicOrder;
@@ -12,6 +11,7 @@ import io.cleave.core.protocol.TopicResult;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TopicId;
 import io.cleave.core.table.FormatLevel;
+import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.TopicInfo;
 import java.util.List;
@@ -61,7 +61,7 @@ class SiblingsTest {
 
             change(s, TopicOrder.of(TopicAction.GROW, FIRST.inLife(life), 8));
 
-            assertThat(learn(s, true).orElseThrow().partitions()).isIn(2, 8);
+            assertThat(learn(s, true).map(TopicInfo::partitions).orElse(2)).isEqualTo(2);
             s.loseNothing();
         });
     }
@@ -77,22 +77,63 @@ class SiblingsTest {
             int shown = learn(s, true).map(TopicInfo::partitions).orElse(before);
             s.loseNothing();
 
-            KnownBug.stillShows(
-                    "half-grown-topic-is-shown", () -> assertThat(shown).isEqualTo(before));
+            assertThat(shown).isEqualTo(before);
         });
     }
 
     @Test
-    void aTopicWhoseCreationHasJustBegunIsNotShownWithOnePartition() {
+    void aTopicWhoseCreationHasJustBegunIsNotShownWithOnePartition_evenByANewOwner() {
         Scenario.idle(s -> {
             s.wire.drop(packet -> packet.message() instanceof Directory.Manage);
+            assertThat(askForRoom(s)).isEqualTo(Outcome.OK);
             change(s, TopicOrder.of(TopicAction.CREATE, FIRST, 8));
-            Optional<TopicInfo> shown = learn(s, true);
-            s.loseNothing();
+            assertThat(learn(s, true)).isEmpty();
 
-            KnownBug.stillShows(
-                    "half-created-topic-has-one-partition",
-                    () -> assertThat(shown).isNotEqualTo(Optional.of(ONE_OR_NONE)));
+            s.cluster.restartEverything();
+            s.wire.drop(packet -> packet.message() instanceof Directory.Manage);
+            s.world.runFor(5 * SECOND);
+            s.awaitRest();
+            assertThat(learn(s, true)).isEmpty();
+            s.loseNothing();
+        });
+    }
+
+    @Test
+    void aHalfCreatedTopicIsNotShown() {
+        Scenario.idle(s -> {
+            keepSomePartitionFromBeingCreated(s);
+            change(s, TopicOrder.of(TopicAction.CREATE, FIRST, 40));
+
+            assertThat(learn(s, true)).isEmpty();
+            s.loseNothing();
+        });
+    }
+
+    @Test
+    void aCreationWaitsForAClientThatHasBeenToldOfOnePartition_butNotForEver() {
+        Scenario.idle(s -> {
+            assertThat(learn(s, true)).contains(ONE_OR_NONE);
+            assertThat(askForRoom(s)).isEqualTo(Outcome.PENDING);
+
+            s.world.runFor(2 * SECOND);
+            assertThat(learn(s, true)).isEmpty();
+            s.world.runFor(2 * SECOND);
+            assertThat(askForRoom(s)).isEqualTo(Outcome.OK);
+        });
+    }
+
+    @Test
+    void nothingIsConcludedFromPartitionsOfTwoLives_orOfAHalfDeletedTopic() {
+        Scenario.idle(s -> {
+            long life = create(s, 40);
+            TopicResult ofEarlierLife = order(s, TopicOrder.of(TopicAction.CHECK, FIRST.sibling(1)));
+            change(s, TopicOrder.of(TopicAction.DELETE, FIRST.inLife(life)));
+            create(s, 20);
+
+            assertThat(learnIfPartitionOneSays(s, ofEarlierLife)).isEmpty();
+            assertThat(learnIfPartitionOneSays(s, TopicResult.of(Outcome.NO_SUCH_TOPIC)))
+                    .isEmpty();
+            assertThat(learnIfPartitionOneSays(s, TopicResult.UNKNOWN)).isPresent();
         });
     }
 
@@ -100,7 +141,7 @@ class SiblingsTest {
     void nothingIsConcludedWhilePartitionOneIsAwayToo() {
         Scenario.idle(s -> {
             create(s, 2);
-            assertThat(learnWithoutPartitionOne(s)).isEmpty();
+            assertThat(learnIfPartitionOneSays(s, TopicResult.UNKNOWN)).isEmpty();
         });
     }
 
@@ -127,11 +168,18 @@ class SiblingsTest {
                 && ownerOf(s, manage.orders().get(0).partition()).equals(deaf));
     }
 
-    private static Optional<TopicInfo> learnWithoutPartitionOne(Scenario s) {
-        List<TopicResult> answers = Siblings.questionsAbout(FIRST, s.table()).stream()
-                .map(question -> question.partition().index() == 1 ? TopicResult.UNKNOWN : order(s, question))
+    /** As every node does before it orders a creation. */
+    private static Outcome askForRoom(Scenario s) {
+        return order(s, TopicOrder.of(TopicAction.PREPARE_PARTITION, FIRST.sibling(1)))
+                .outcome();
+    }
+
+    private static Optional<TopicInfo> learnIfPartitionOneSays(Scenario s, TopicResult answer) {
+        Siblings siblings = Siblings.of(FIRST, true, s.table());
+        List<TopicResult> answers = siblings.questions().stream()
+                .map(question -> question.partition().index() == 1 ? answer : order(s, question))
                 .toList();
-        return Siblings.conclude(FIRST, true, answers, s.table());
+        return siblings.conclude(answers, s.table());
     }
 
     private static long create(Scenario s, int count) {
@@ -147,10 +195,11 @@ class SiblingsTest {
     }
 
     private static Optional<TopicInfo> learn(Scenario s, boolean wantsItCreated) {
-        List<TopicResult> answers = Siblings.questionsAbout(FIRST, s.table()).stream()
+        Siblings siblings = Siblings.of(FIRST, wantsItCreated, s.table());
+        List<TopicResult> answers = siblings.questions().stream()
                 .map(question -> order(s, question))
                 .toList();
-        return Siblings.conclude(FIRST, wantsItCreated, answers, s.table());
+        return siblings.conclude(answers, s.table());
     }
 
     private static TopicResult order(Scenario s, TopicOrder order) {

@@ -149,6 +149,7 @@ final class OpenFetch {
                     && request.version() < FIRST_WITH_STORAGE_ERROR) {
                 result.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
             }
+            LeadingBatches.keepWithin(result, maxBytes);
             cursor.isServed = true;
             cursor.servedAtNanos = startedAtNanos;
             others.remove(cursor);

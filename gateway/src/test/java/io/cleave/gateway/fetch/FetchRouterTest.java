@@ -13,6 +13,7 @@ import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.ApiVersionsApi;
 import io.cleave.server.kafka.wire.ClientEnd;
 import io.cleave.server.kafka.wire.KafkaRequest;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,6 +49,7 @@ class FetchRouterTest implements Clock {
     private long nanos;
     private int maxWaitMillis = 500;
     private int sessionEpoch = -1;
+    private int maxBytes = Integer.MAX_VALUE;
 
     @Test
     void recordsThatCameBeforeAFetchAreNotServedOnceTheyAreDeleted() {
@@ -140,6 +142,22 @@ class FetchRouterTest implements Clock {
         pass(Duration.ofMillis(100));
 
         assertThat(polls.isOpen(0)).isFalse();
+    }
+
+    @Test
+    void heldRecordsAreCutToALimitThatHasBeenLowered() {
+        int size = withRecord(0).records().sizeInBytes();
+        ByteBuffer batches = ByteBuffer.allocate(5 * size);
+        for (int offset = 0; offset < 5; offset++) {
+            batches.put(((MemoryRecords) withRecord(offset).records()).buffer());
+        }
+        leaveBehind(inLife(1, withRecord(0).setRecords(MemoryRecords.readableRecords(batches.flip()))));
+
+        maxBytes = 2 * size + 1;
+        fetch(Map.of(SLOW, 0L));
+        answer(1, Map.of(SLOW, inLife(1, withError(Errors.NONE))));
+
+        assertThat(answerAbout(SLOW).records().sizeInBytes()).isEqualTo(2 * size);
     }
 
     @Test
@@ -347,6 +365,7 @@ class FetchRouterTest implements Clock {
     private void fetch(Map<String, Long> offsets) {
         FetchRequestData request = new FetchRequestData()
                 .setMinBytes(1)
+                .setMaxBytes(maxBytes)
                 .setMaxWaitMs(maxWaitMillis)
                 .setSessionEpoch(sessionEpoch);
         offsets.forEach((topic, offset) -> request.topics()

@@ -139,7 +139,7 @@ class TopicAdminIT {
                     "min.insync.replicas=3",
                     "unclean.leader.election.enable=true",
                     "remote.storage.enable=true",
-                    "message.timestamp.after.max.ms=1000",
+                    "message.timestamp.before.max.ms=1000",
                     "min.cleanable.dirty.ratio=NaN",
                     "segment.bytes=1")) {
                 String[] parts = setting.split("=", -1);

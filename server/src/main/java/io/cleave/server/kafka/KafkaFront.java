@@ -18,6 +18,7 @@ import io.cleave.core.transaction.TransactionBroker;
 import io.cleave.server.config.Setting;
 import io.cleave.server.context.ProcessContext;
 import io.cleave.server.kafka.admin.AdminApis;
+import io.cleave.server.kafka.admin.FirstTable;
 import io.cleave.server.kafka.api.ListOffsetsApi;
 import io.cleave.server.kafka.api.MetadataApi;
 import io.cleave.server.kafka.api.OwnerlessTopics;
@@ -88,6 +89,7 @@ import java.util.function.Supplier;
  */
 public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     private static final Duration LONGEST_WAIT_FOR_A_RING = Duration.ofSeconds(2);
+    private static final Duration LONGEST_WAIT_FOR_A_TABLE = Duration.ofSeconds(10);
 
     private final NodeInfo self;
     private final Address listenOn;
@@ -115,6 +117,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     private final MetadataApi metadata;
     private final TopicAdminApi topicAdmin;
     private final AdminApis admin;
+    private final FirstTable firstTable;
     private final CreatePartitionsApi createPartitions;
     private final TransactionApis transactions;
     private final TransactionAdminApi transactionAdmin;
@@ -170,6 +173,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         TopicCreator creator = new TopicCreator(directory);
         topicAdmin = new TopicAdminApi(creator, controller, authorizer, tables);
         admin = new AdminApis(self, context.config().text(Setting.DATA_DIR), broker, directory, logs, tables);
+        firstTable = new FirstTable(tables, LONGEST_WAIT_FOR_A_TABLE);
         createPartitions = new CreatePartitionsApi(creator);
         transactions = new TransactionApis(transactors, directory);
         transactionAdmin = new TransactionAdminApi(transactors);
@@ -296,7 +300,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                 hurry();
             }
             justFetched = request.api() == Api.FETCH;
-            Runnable work = handlerOf(request);
+            Runnable work = firstTable.before(handlerOf(request), request, thread);
             if (request.api() == Api.PRODUCE || request.api() == Api.API_VERSIONS) {
                 work.run();
             } else if (request.api() == Api.METADATA || request.api() == Api.FIND_COORDINATOR) {

@@ -51,6 +51,7 @@ enum AppendVerdict {
                     UNKNOWN_TOPIC_OR_PARTITION,
                     RECORD_LIST_TOO_LARGE,
                     INVALID_RECORD,
+                    INVALID_TIMESTAMP,
                     CORRUPT_MESSAGE,
                     POLICY_VIOLATION,
                     TOPIC_AUTHORIZATION_FAILED -> REJECTED;

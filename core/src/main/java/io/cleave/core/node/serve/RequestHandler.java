@@ -7,6 +7,7 @@ import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TransactionRef;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.FeedBatch;
@@ -43,6 +44,7 @@ public final class RequestHandler {
     private final HeldRequests waiting;
     private final CrowdSearches crowdSearches = new CrowdSearches();
     private final Carrying carrying;
+    private final Recoder recoder;
     private final TransactionalAppends transactional;
     private long nowNanos;
     private long nowMillis;
@@ -57,6 +59,7 @@ public final class RequestHandler {
             Grants grants,
             Carrying carrying) {
         transactional = new TransactionalAppends(state, this, store, grants);
+        recoder = new Recoder(environment, this, store);
         this.carrying = carrying;
         this.latencies = latencies;
         this.state = state;
@@ -79,17 +82,11 @@ public final class RequestHandler {
             @Override
             Appended serve(Append append, LocalPartition local) {
                 Topic found = store.find(append.partition());
-                if (append.transaction() != null) {
-                    return transactional.serve(append, found, this);
+                if (recoder.wants(append, found)) {
+                    recoder.add(append, found, ringVersion, answerLater());
+                    return deposed();
                 }
-                if (found == null || found.settings().mayBeMember()) {
-                    return store(append, found, Outcome.OK, null, local);
-                }
-                if (found.settings().isFeed()) {
-                    return Appended.without(Outcome.IS_FEED);
-                }
-                carrying.carry(found, append, answerLater());
-                return deposed();
+                return accept(append, found, local, this);
             }
 
             @Override
@@ -114,6 +111,22 @@ public final class RequestHandler {
                 latencies.answered(appends, results, answeredAtNanos - arrivedAtNanos);
             }
         });
+    }
+
+    /** For a batch that needs no other codec. */
+    Appended accept(
+            Append append, @Nullable Topic found, LocalPartition local, ClientRequest<Append, Appended> request) {
+        if (append.transaction() != null) {
+            return transactional.serve(append, found, request);
+        }
+        if (found == null || found.settings().mayBeMember()) {
+            return store(append, found, Outcome.OK, null, local);
+        }
+        if (found.settings().isFeed()) {
+            return Appended.without(Outcome.IS_FEED);
+        }
+        carrying.carry(found, append, request.answerLater());
+        return request.deposed();
     }
 
     public void readState(
@@ -159,6 +172,7 @@ public final class RequestHandler {
     }
 
     public void abandonHeld() {
+        recoder.abandon();
         waiting.abandon();
     }
 
@@ -236,6 +250,11 @@ public final class RequestHandler {
         }
         if (!isRepeat(instead) && !append.hasKeys() && topic.settings().compacts()) {
             return Appended.without(Outcome.KEY_MISSING);
+        }
+        if (!isRepeat(instead)
+                && topic.settings().refusesTimestamp(append.maxTimestamp(), nowMillis)
+                && state.log.formatLevel() >= FormatLevel.SIXTH) {
+            return Appended.without(Outcome.TOO_FAR_AHEAD);
         }
         if (instead == null && topic.wouldGainProducer(append) && !memory.admitsNewcomerTo(topic)) {
             instead = Appended.without(Outcome.TOO_MANY_PRODUCERS);

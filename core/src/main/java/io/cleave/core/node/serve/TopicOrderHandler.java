@@ -3,6 +3,7 @@ package io.cleave.core.node.serve;
 import io.cleave.core.lifecycle.CreationTokens;
 import io.cleave.core.lifecycle.Losses;
 import io.cleave.core.lifecycle.PartitionDriver;
+import io.cleave.core.lifecycle.SecondPartitions;
 import io.cleave.core.lifecycle.Siblings;
 import io.cleave.core.lifecycle.Tickets;
 import io.cleave.core.node.state.Broker;
@@ -24,7 +25,6 @@ import io.cleave.core.topic.settings.TopicSettings;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +41,7 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
     private final CreationTokens tokens;
     private final LossSweep lossSweep;
     private final TopicOrdering ordering;
+    private final SecondPartitions seconds = new SecondPartitions();
     final Tickets tickets = new Tickets();
 
     public TopicOrderHandler(
@@ -86,6 +87,10 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
                         }
                         Topic topic = store.find(order.partition());
                         long epoch = local.servingEpoch();
+                        if (order.action() == TopicAction.DELETE && topic != null && topic.partition() == 1) {
+                            seconds.deleted(
+                                    topic.hash(), epoch, environment.clock().nanos());
+                        }
                         long loggedBefore = store.bytesLogged();
                         TopicResult result = ordering.order(
                                 order,
@@ -116,7 +121,8 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
     private TopicResult perform(TopicOrder order, Topic topic, long epoch) {
         Partitioning partitioning = topic.partitioning();
         if (order.action() == TopicAction.CONFIGURE
-                && order.token() == TopicOrder.WANTS_TICKET
+                && (order.token() == TopicOrder.WANTS_TICKET
+                        || order.edit().wouldBeLost(topic.settings(), order.token()))
                 && partitioning.isPublished()) {
             // A restored table may have older epochs than the tickets in the logs.
             long ticket = Math.max(tickets.issue(epoch), topic.settings().lastTicket() + 1);
@@ -135,10 +141,7 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
                         ? configureAll(topic, order.edit().applyTo(topic.settings(), order.token()))
                         : Outcome.PENDING;
             case GROW -> partitioning.isPublished() ? grow(topic, order.count()) : Outcome.PENDING;
-            case CHECK ->
-                partitioning.isPublished() && partitioning.count() >= Math.min(order.count(), partitioning.target())
-                        ? Outcome.OK
-                        : Outcome.PENDING;
+            case CHECK -> partitioning.hasReached(order.count()) ? Outcome.OK : Outcome.PENDING;
         };
         TopicResult result = resultFor(topic, outcome);
         return order.action() == TopicAction.CHECK && outcome == Outcome.OK
@@ -171,18 +174,22 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
 
     /** For a partition 0 that has others. It has them visited after one of the {@link Losses}, or if they have yet to learn its count. */
     private void reconcile(Topic first) {
-        TopicSettings settings = first.settings();
-        TopicSettings counted = counting(settings, first.partitioning().target());
-        if ((settings.version() < state.firstSettingsVersion() || !counted.equals(settings))
-                && !first.partitioning().deleting()) {
-            record(first, counted.raisedTo(Math.max(state.firstSettingsVersion(), settings.version() + 1)));
-        }
+        recount(first, first.partitioning());
     }
 
-    /** For a partition 0 of that many. See {@link Siblings}. */
-    private TopicSettings counting(TopicSettings settings, int target) {
+    /** The same, in one write with a change of its partitioning. While the count is changing the settings have none: see {@link Siblings}. */
+    private void recount(Topic first, Partitioning changed) {
+        TopicSettings settings = first.settings();
         boolean mayStore = state.log.formatLevel() >= FormatLevel.SECOND || settings.partitions() > 0;
-        return settings.withPartitions(mayStore && target > 1 ? target : 0);
+        TopicSettings counted = settings.withPartitions(
+                        mayStore && changed.count() == changed.target() ? changed.count() : 0)
+                .raisedTo(state.firstSettingsVersion());
+        if (counted.equals(settings) || changed.deleting()) {
+            repartition(first, changed);
+        } else {
+            first.repartition(changed);
+            record(first, counted.isNewerThan(settings) ? counted : counted.raisedTo(settings.version() + 1));
+        }
     }
 
     private void record(Topic topic, TopicSettings settings) {
@@ -205,11 +212,7 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
         }
         Outcome admitted = store.admit(topic.ref(), target - partitioning.target());
         if (admitted == Outcome.OK) {
-            if (target > partitioning.target()) {
-                topic.configure(counting(topic.settings(), target));
-            }
-            repartition(topic, partitioning.growingTo(target));
-            reconcile(topic);
+            recount(topic, partitioning.growingTo(target));
         }
         return admitted;
     }
@@ -251,6 +254,9 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
         if (order.action() == TopicAction.CREATE_PARTITION && !store.keeping.admits(order.settings())) {
             return TopicResult.NOT_OWNER;
         }
+        if (partition.index() == 1 && mustWaitAtSecond(order, epoch)) {
+            return TopicResult.of(Outcome.PENDING);
+        }
         return switch (order.action()) {
             case CHECK, GROW, CONFIGURE, DELETE -> TopicResult.of(Outcome.NO_SUCH_TOPIC);
             case CREATE -> ifCreatable(partition, store.hasRoomForTopic(), () -> create(order, epoch));
@@ -266,6 +272,18 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
                                 partition, hasRoomFor(partition), () -> add(Topic.created(partition), order.settings()))
                         : TopicResult.NOT_OWNER;
         };
+    }
+
+    /** For a missing partition 1. Only a trial is kept from creating it, since a change that has begun can't be taken back. */
+    private boolean mustWaitAtSecond(TopicOrder order, long epoch) {
+        long hash = order.partition().hash();
+        long now = environment.clock().nanos();
+        if (order.action() == TopicAction.PREPARE_PARTITION) {
+            return !seconds.want(hash, now) && order.partition().life() == TopicId.ANY_LIFE;
+        }
+        return order.action() == TopicAction.CHECK
+                && order.token() == TopicOrder.RELIES_ON_ABSENCE
+                && !seconds.vouch(hash, epoch, state.tenures.adoptedAtNanos(hash), now);
     }
 
     /** An order without a life is a trial, which a node makes before it asks for a topic to be created or to grow. */
@@ -306,12 +324,13 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
             driver.wake();
         }
         TopicSettings settings = order.settings().raisedTo(order.count() > 1 ? state.firstSettingsVersion() : 0);
-        return add(topic, counting(settings, order.count()));
+        return add(topic, settings.withPartitions(0));
     }
 
     private TopicResult add(Topic topic, TopicSettings settings) {
         store.keeping.configure(topic, settings);
         store.replaceWith(topic);
+        seconds.created(topic.hash());
         return resultFor(topic, Outcome.OK);
     }
 
@@ -338,10 +357,15 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
     }
 
     @Override
-    public void store(Topic changed) {
+    public void finish(Topic first) {
+        recount(first, first.partitioning().finished());
+    }
+
+    @Override
+    public void finishDeleting(Topic doomed) {
         // The driver tries again in its next round.
-        if (!changed.isDeleted() || !awaitsFeed(Objects.requireNonNull(state.topics.get(changed.hash())))) {
-            store.amend(changed);
+        if (!awaitsFeed(doomed)) {
+            store.amend(doomed.tombstone());
         }
     }
 }

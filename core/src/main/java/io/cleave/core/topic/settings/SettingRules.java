@@ -28,6 +28,13 @@ public record SettingRules(Retention retention, int formatLevel) {
         return new SettingRules(table.retention(), table.formatLevel());
     }
 
+    /** Whether no topic of this cluster can have the setting. */
+    public boolean lacks(String key) {
+        return TopicSetting.withKey(key)
+                .filter(setting -> setting.formatLevel() <= formatLevel)
+                .isEmpty();
+    }
+
     public TopicSetting settingWith(String key) throws InvalidSettingException {
         TopicSetting setting = TopicSetting.withKey(key)
                 .orElseThrow(() -> new InvalidSettingException(

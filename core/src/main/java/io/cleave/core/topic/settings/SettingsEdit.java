@@ -49,6 +49,16 @@ public record SettingsEdit(Map<TopicSetting, Long> given, Set<TopicSetting> remo
                 : new TopicSettings(current.version() + 1, values, tickets, current.partitions());
     }
 
+    /**
+     * Whether it would leave the cleanup policy alone for a later ticket's sake, although the policy isn't as it asks. That later edit may
+     * have changed only the policy's other word, and so need not have replaced this one. It must then be made with a new ticket.
+     */
+    public boolean wouldBeLost(TopicSettings current, long ticket) {
+        TopicSetting policy = TopicSetting.CLEANUP_POLICY;
+        return current.tickets().getOrDefault(policy, 0L) > ticket
+                && applyTo(current).valueOf(policy) != current.valueOf(policy);
+    }
+
     private @Nullable Long valueFor(TopicSetting setting, TopicSettings current) {
         Long value = given.get(setting);
         if (value == null || setting != TopicSetting.CLEANUP_POLICY) {

@@ -41,7 +41,9 @@ public enum TopicSetting {
     COMPRESSION_ZSTD_LEVEL("compression.zstd.level", Type.INT, -131_072, 22, 3),
     REMOTE_STORAGE_ENABLE("remote.storage.enable", Type.BOOLEAN, "false"),
     CARRIER("carrier", Type.BOOLEAN, "false", "true"),
-    FEED("feed", Type.BOOLEAN, "false", "true");
+    FEED("feed", Type.BOOLEAN, "false", "true"),
+    /** A hundred years. That catches a time in the wrong unit, and refuses no sound one even at a node whose clock has lost the date. */
+    MESSAGE_TIMESTAMP_AFTER_MAX_MS("message.timestamp.after.max.ms", Type.LONG, 0, Long.MAX_VALUE, 3_155_760_000_000L);
 
     /** Cleave's own, which are given only when the topic is created. */
     public static final List<TopicSetting> FIXED = List.of(CARRIER, FEED);
@@ -92,6 +94,9 @@ public enum TopicSetting {
     }
 
     int formatLevel() {
+        if (this == MESSAGE_TIMESTAMP_AFTER_MAX_MS) {
+            return FormatLevel.SIXTH;
+        }
         if (this == FEED) {
             return FormatLevel.FOURTH;
         }

@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
  * @param version rises with each edit. A partition takes only {@linkplain #isNewerThan newer} settings, so a delayed copy does nothing.
  * @param values as {@link SettingRules#parse} gives them
  * @param tickets for each setting that has been edited, the ticket of the last edit
- * @param partitions how many the topic has or is growing to. It is 0 for a topic of one, and before format level 2.
+ * @param partitions how many the topic has. It is 0 for a topic of one, while that is changing, and before format level 2.
  */
 public record TopicSettings(
         long version, Map<TopicSetting, Long> values, Map<TopicSetting, Long> tickets, int partitions) {
@@ -141,6 +141,17 @@ public record TopicSettings(
 
     public boolean stampsAppends() {
         return valueOf(TopicSetting.MESSAGE_TIMESTAMP_TYPE) != 0;
+    }
+
+    public boolean refusesTimestamp(long timestamp, long nowMillis) {
+        return timestamp > nowMillis
+                && !stampsAppends()
+                && timestamp - nowMillis > valueOf(TopicSetting.MESSAGE_TIMESTAMP_AFTER_MAX_MS);
+    }
+
+    /** Kafka's number for the codec that the topic's readers may rely on, where 0 is none. It is -1 if producers choose. */
+    public int codec() {
+        return (int) valueOf(TopicSetting.COMPRESSION_TYPE) - 1;
     }
 
     /** The given one, or else the default. */

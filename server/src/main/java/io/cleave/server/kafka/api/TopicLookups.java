@@ -52,11 +52,11 @@ final class TopicLookups {
     private CompletableFuture<List<TopicResult>> fillIn(
             List<TopicOrder> orders, List<TopicResult> results, boolean hasWaited, Executor thread) {
         Table table = tables.get();
-        Map<Integer, List<TopicOrder>> questions = new LinkedHashMap<>();
+        Map<Integer, Siblings> questions = new LinkedHashMap<>();
         for (int i = 0; i < orders.size(); i++) {
             if (isUnheard(results.get(i))) {
                 PartitionRef first = orders.get(i).partition();
-                questions.put(i, Siblings.questionsAbout(first, table));
+                questions.put(i, Siblings.of(first, orders.get(i).action() == TopicAction.CREATE, table));
                 if (hasWaited && away.add(ownerOf(first))) {
                     watch(ownerOf(first), first);
                 }
@@ -67,20 +67,21 @@ final class TopicLookups {
         }
         return directory
                 .submitThroughFailover(
-                        questions.values().stream().flatMap(List::stream).toList(), System.nanoTime())
+                        questions.values().stream()
+                                .flatMap(each -> each.questions().stream())
+                                .toList(),
+                        System.nanoTime())
                 .thenApplyAsync(
                         answers -> {
                             int next = 0;
                             for (var asked : questions.entrySet()) {
-                                TopicOrder order = orders.get(asked.getKey());
+
                                 List<TopicResult> own = answers.subList(
-                                        next, next + asked.getValue().size());
+                                        next,
+                                        next + asked.getValue().questions().size());
                                 next += own.size();
-                                Siblings.conclude(
-                                                order.partition(),
-                                                order.action() == TopicAction.CREATE,
-                                                own,
-                                                tables.get())
+                                asked.getValue()
+                                        .conclude(own, tables.get())
                                         .ifPresent(topic ->
                                                 results.set(asked.getKey(), TopicResult.of(Outcome.OK, topic)));
                             }

@@ -47,8 +47,7 @@ public final class ConfigMessages {
         Map<TopicSetting, Long> given = new EnumMap<>(TopicSetting.class);
         Set<TopicSetting> removed = EnumSet.noneOf(TopicSetting.class);
         for (Entry entry : entries) {
-            if (entry.operation() == OpType.DELETE
-                    && TopicSetting.withKey(entry.key()).isEmpty()) {
+            if (entry.operation() == OpType.DELETE && rules.lacks(entry.key())) {
                 continue; // MirrorMaker deletes every setting of Kafka's that the source topic leaves at its default.
             }
             TopicSetting setting = rules.settingWith(entry.key());
@@ -103,6 +102,7 @@ public final class ConfigMessages {
                     RETENTION_BYTES,
                     CLEANUP_POLICY,
                     MESSAGE_TIMESTAMP_TYPE,
+                    MESSAGE_TIMESTAMP_AFTER_MAX_MS,
                     SEGMENT_BYTES,
                     INDEX_INTERVAL_BYTES,
                     PREALLOCATE -> "log." + setting.key();

@@ -8,6 +8,7 @@ import io.cleave.core.topic.FeedBatch;
 import io.cleave.core.topic.KeyedParts;
 import io.cleave.core.topic.StoredBatch;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -96,6 +97,21 @@ public final class KafkaBatchFormat implements BatchFormat {
         ByteBuffer copy = ByteBuffer.wrap(Utils.toArray(batch));
         copy.putShort(Batches.ATTRIBUTES, (short) (copy.getShort(Batches.ATTRIBUTES) | Batches.APPEND_TIME_BIT));
         return Batches.sealed(copy.putLong(Batches.MAX_TIMESTAMP, appendTime));
+    }
+
+    @Override
+    public boolean needsOtherCodecThan(ByteBuffer batch, int codec) {
+        return Batches.isCompressed(batch.slice())
+                && (batch.slice().getShort(Batches.ATTRIBUTES) & Batches.CODEC_BITS) != codec;
+    }
+
+    @Override
+    public ByteBuffer recoded(ByteBuffer batch, int codec) {
+        ByteBuffer header = Batches.headerOf(batch.slice());
+        header.putShort(
+                Batches.ATTRIBUTES, (short) ((header.getShort(Batches.ATTRIBUTES) & ~Batches.CODEC_BITS) | codec));
+        ByteBuffer records = Objects.requireNonNull(Batches.records(batch.slice(), Batches.MAX_INFLATED_BYTES));
+        return Batches.sealed(Batches.withRecords(header, records));
     }
 
     @Override

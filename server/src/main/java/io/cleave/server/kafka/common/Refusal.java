@@ -69,6 +69,9 @@ public record Refusal(Errors error, String message) {
             "a feed takes only copies of its family's records, and neither a feed nor a carrier takes further partitions");
     private static final Refusal KEY_MISSING =
             new Refusal(Errors.INVALID_RECORD, "the topic is compacted, so every record needs a key");
+    private static final Refusal TOO_FAR_AHEAD = new Refusal(
+            Errors.INVALID_TIMESTAMP,
+            "a timestamp is further ahead than the topic's message.timestamp.after.max.ms; it must be in milliseconds");
     private static final Refusal NOT_IN_TRANSACTION = new Refusal(
             Errors.INVALID_TXN_STATE,
             "the partition isn't in the producer's open transaction, or the batch isn't marked as a part of it");
@@ -106,6 +109,7 @@ public record Refusal(Errors error, String message) {
             case FEED_LAGS -> FEED_LAGS;
             case NO_MEMBER -> NO_MEMBER;
             case KEY_MISSING -> KEY_MISSING;
+            case TOO_FAR_AHEAD -> TOO_FAR_AHEAD;
             case NO_SUCH_TOPIC -> NO_SUCH_TOPIC;
             case ALREADY_EXISTS -> ALREADY_EXISTS;
             case NAME_COLLIDES -> NAME_COLLIDES;

@@ -25,7 +25,15 @@ final class TrackedOrder {
     }
 
     boolean isOpen() {
-        return !result.isDecided();
+        return !result.isDecided() && !wouldCountTwice();
+    }
+
+    /** An edit that may have been made with one ticket is never made with another. */
+    private boolean wouldCountTwice() {
+        return order.action() == TopicAction.CONFIGURE
+                && result.outcome() == Outcome.NEEDS_TICKET
+                && result.token() != order.token()
+                && (inDoubt || wasPending);
     }
 
     /** A refusal is true only of the last attempt. To a deletion, "no such topic" is no refusal. */

@@ -2,10 +2,16 @@ package io.cleave.server.kafka.common;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.table.FormatLevel;
+import io.cleave.core.table.Table;
 import io.cleave.core.topic.StoredBatch;
+import io.cleave.core.topic.settings.SettingRules;
+import io.cleave.core.topic.settings.TopicSetting;
+import io.cleave.core.topic.settings.TopicSettings;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -48,6 +54,24 @@ class KafkaBatchFormatTest {
                         format.filter(stamped, record -> record.offset() > 101).orElseThrow()))
                 .containsExactly("102 at 7: c", "103 at 7: d");
         assertThat(Batches.firstAtOrAfter(stamped, 8, 0)).isEqualTo(new Batches.Stamp(100, 7));
+    }
+
+    @ParameterizedTest
+    @EnumSource(CompressionType.class)
+    void aRecodedBatchHasTheSameRecordsInItsTopicsCodec(CompressionType codec) throws Exception {
+        long value = new SettingRules(Table.UNSEEDED.retention(), FormatLevel.newest())
+                .parse(TopicSetting.COMPRESSION_TYPE, codec == CompressionType.NONE ? "uncompressed" : codec.name);
+        int wanted = new TopicSettings(1, Map.of(TopicSetting.COMPRESSION_TYPE, value)).codec();
+        StoredBatch sent = batch(CompressionType.LZ4);
+
+        StoredBatch stored =
+                new StoredBatch(100, 4, Utils.toArray(format.recoded(ByteBuffer.wrap(sent.batch()), wanted)));
+
+        assertThat(format.needsOtherCodecThan(ByteBuffer.wrap(sent.batch()), wanted))
+                .isEqualTo(codec != CompressionType.LZ4);
+        assertThat(served(stored).firstBatch().compressionType()).isEqualTo(codec);
+        assertThat(served(stored).firstBatch().isValid()).isTrue();
+        assertThat(describe(stored)).isEqualTo(describe(sent));
     }
 
     @Test

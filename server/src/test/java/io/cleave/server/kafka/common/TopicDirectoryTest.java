@@ -125,7 +125,8 @@ class TopicDirectoryTest {
 
     /** The first copy may be waiting for a stalled log, or its answer may have been lost. */
     @ParameterizedTest
-    @CsvSource({"OK, OK", "NOT_OWNER, UNKNOWN", "DISK_FULL, UNKNOWN", "NO_SUCH_TOPIC, UNKNOWN"})
+    @CsvSource({"OK, OK", "NOT_OWNER, UNKNOWN", "DISK_FULL, UNKNOWN", "NO_SUCH_TOPIC, UNKNOWN", "NEEDS_TICKET, UNKNOWN"
+    })
     void theRefusalOfAnEditsSecondCopySaysNothingOfItsFirst(Outcome ownerSays, Outcome expected) throws Exception {
         AtomicBoolean isWaiting = new AtomicBoolean(true);
         var results = directory.submitEdits(
@@ -143,7 +144,8 @@ class TopicDirectoryTest {
         }
         Sent copy = sent.take();
 
-        isWaiting.set(false);
+        // A new ticket is refused even for a client that still waits.
+        isWaiting.set(ownerSays == Outcome.NEEDS_TICKET);
         answer(copy, ownerSays);
 
         assertThat(results.get().get(0).outcome()).isEqualTo(expected);
