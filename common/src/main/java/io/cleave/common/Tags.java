@@ -131,6 +131,9 @@ public final class Tags {
     /** With {@link #CLIENT_CONNECTION}, 8 bytes: the connection's age in nanoseconds when the node had answered the greeting. */
     public static final int CLIENT_AGE_WHEN_GREETED = 10_051;
 
+    /** With {@link #CLIENT_CONNECTION}, in UTF-8: the client's host, a space, and its id. They are only shown in its group's description. */
+    public static final int CLIENT_NAME = 10_065;
+
     /** In a partition of a gateway's Produce request: a byte that is 1 if the batch adds its partition to its transaction, and the transactional id. */
     public static final int TRANSACTION = 10_085;
 

@@ -163,7 +163,9 @@ final class ClientSession implements InnerGateway.Session {
                     ThreadLocalRandom.current().nextLong(),
                     sender.server(),
                     followsGreeting ? unansweredAtNanos : acceptedAtNanos,
-                    followsGreeting ? 0 : acceptedAtNanos - earliestArrivalNanos));
+                    followsGreeting ? 0 : acceptedAtNanos - earliestArrivalNanos,
+                    request.clientHost(),
+                    request.clientId()));
         }
         if (request.api().changesTopics()) {
             Retirable socket = request.lateness().retirable();

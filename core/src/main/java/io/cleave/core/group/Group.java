@@ -11,6 +11,7 @@ import io.cleave.core.ring.ItemFlags;
 import io.cleave.core.ring.RingItem;
 import io.cleave.core.ring.TransactionRef;
 import io.cleave.core.table.FormatLevel;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -54,6 +55,7 @@ public final class Group implements RingItem {
     private final Map<OffsetKey, PutOffset> offsets = new LinkedHashMap<>();
     private final GroupRecords changeRecords = new GroupRecords();
     private final PendingOffsets pending = new PendingOffsets();
+    private final ShownSubscriptions shown = new ShownSubscriptions();
     private Enter phase = new Enter(GroupState.EMPTY, 0, "", "", "");
     private Age age = new Age(0, 0);
     private int storedBytes;
@@ -135,13 +137,16 @@ public final class Group implements RingItem {
     @Override
     public void writeBody(ByteWriter out, int flags, int formatLevel) {
         int start = out.size();
-        List<GroupChange> open = pending.asChanges();
-        out.varint(2L + members.size() + offsets.size() + open.size());
+        List<GroupChange> others = new ArrayList<>(pending.asChanges());
+        if (formatLevel >= FormatLevel.SIXTH) {
+            others.addAll(shown.within(FULL_BYTES - storedBytes()));
+        }
+        out.varint(2L + members.size() + offsets.size() + others.size());
         phase.writeTo(out);
         age.writeTo(out);
         members.values().forEach(member -> new PutMember(member).writeTo(out));
         offsets.values().forEach(offset -> offset.writeTo(out));
-        open.forEach(change -> change.writeTo(out));
+        others.forEach(change -> change.writeTo(out));
         if ((flags & ItemFlags.HAS_CHANGES) != 0) {
             int recordsStart = out.size();
             changeRecords.writeTo(out);
@@ -175,6 +180,7 @@ public final class Group implements RingItem {
                 + protocolHeapBytes
                 + changeRecords.heapBytes()
                 + pending.heapBytes()
+                + shown.heapBytes()
                 + members.size() * HEAP_BYTES_PER_MEMBER
                 + offsets.size() * HEAP_BYTES_PER_OFFSET;
     }
@@ -187,6 +193,10 @@ public final class Group implements RingItem {
     @Override
     public @Nullable TransactionRef openTransactionOf(long producer) {
         return pending.transactionOf(producer);
+    }
+
+    ShownSubscriptions shown() {
+        return shown;
     }
 
     PendingOffsets pending() {
@@ -261,6 +271,7 @@ public final class Group implements RingItem {
     void removeMember(String memberId) {
         forget(members.remove(memberId));
         changeRecords.remove(memberId);
+        shown.remove(memberId);
     }
 
     private void forget(@Nullable GroupMember member) {

@@ -5,6 +5,7 @@ import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.ordering.Entry;
 import io.cleave.core.ring.TransactionRef;
+import io.cleave.core.table.FormatLevel;
 
 /** One step in a group's stored state. The owner and a replay both apply these, so they can't come out differently. */
 public sealed interface GroupChange {
@@ -22,10 +23,16 @@ public sealed interface GroupChange {
     int BEGIN = 16;
     int PUT_PENDING = 17;
     int END = 18;
+    int SUBSCRIBE = 65;
 
     void writeTo(ByteWriter out);
 
     void applyTo(Group group);
+
+    /** Below this level the change is made only in memory. */
+    default int formatLevel() {
+        return FormatLevel.FIRST;
+    }
 
     static GroupChange read(ByteReader in) {
         int kind = in.int8();
@@ -42,6 +49,7 @@ public sealed interface GroupChange {
             case BEGIN -> new Begin(TransactionRef.read(in));
             case PUT_PENDING -> new PutPending(in.int64(), PutOffset.readFields(in));
             case END -> new End(in.int64(), in.int8() != 0);
+            case SUBSCRIBE -> new Subscribe(in.string(), Bytes.wrap(in.sized()));
             default -> throw new MalformedException("a change to a group of unknown kind " + kind);
         };
     }
@@ -122,6 +130,28 @@ public sealed interface GroupChange {
         }
     }
 
+    /**
+     * What a description shows of a member's subscription. It is logged only from format level 6 on.
+     *
+     * @param subscription empty for none
+     */
+    record Subscribe(String memberId, Bytes subscription) implements GroupChange {
+        @Override
+        public int formatLevel() {
+            return FormatLevel.SIXTH;
+        }
+
+        @Override
+        public void writeTo(ByteWriter out) {
+            out.int8(SUBSCRIBE).string(memberId).sized(subscription.array());
+        }
+
+        @Override
+        public void applyTo(Group group) {
+            group.shown().put(this);
+        }
+    }
+
     record RemoveMember(String id) implements GroupChange {
         @Override
         public void writeTo(ByteWriter out) {
@@ -195,6 +225,11 @@ public sealed interface GroupChange {
      * @param memberId whose record it is, or empty for the group's own
      */
     record Note(String memberId, Entry entry, int maxEntries) implements GroupChange {
+        @Override
+        public int formatLevel() {
+            return FormatLevel.SECOND;
+        }
+
         @Override
         public void writeTo(ByteWriter out) {
             entry.writeTo(out.int8(NOTE).string(memberId));

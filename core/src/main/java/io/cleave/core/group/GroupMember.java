@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 
 /**
  * What is stored of a member. Its subscription is not, since a hundred members may each name 40,000 topics, and a
- * rebalance has every member send it again. A digest is enough to tell whether it has changed.
+ * rebalance has every member send it again. A digest is enough to tell whether it has changed. See also {@link ShownSubscriptions}.
  *
  * @param instanceId a static member's name, or empty
  * @param protocols the assignors that it supports, with the one that it prefers first

@@ -143,6 +143,12 @@ final class RebalanceProtocol {
             editor.apply(new Rejoin(earlier.id(), member.withAssignment(Bytes.EMPTY)));
         }
         sessions.subscribe(id, join.subscriptions());
+        if (group.state() == STABLE && earlier != null && !id.equals(earlier.id())) {
+            ShownSubscriptions.update(
+                    editor,
+                    id,
+                    join.subscriptions().byProtocol().getOrDefault(group.phase().protocol(), Bytes.EMPTY));
+        }
         sessions.heardFrom(member);
         return member;
     }
@@ -245,6 +251,8 @@ final class RebalanceProtocol {
             }
             sessions.answerSync(member, synced(member));
         }
+        sessions.subscribers()
+                .forEach(each -> ShownSubscriptions.update(editor, each.member().id(), each.subscription()));
         editor.apply(group.phase().withState(STABLE));
     }
 

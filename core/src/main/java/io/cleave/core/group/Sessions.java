@@ -90,7 +90,10 @@ final class Sessions {
         for (GroupMember member : editor.group.members()) {
             Subscriptions offered = of(member.id()).subscriptions;
             all.add(new Subscriber(
-                    member, offered == null ? Bytes.EMPTY : offered.byProtocol().getOrDefault(protocol, Bytes.EMPTY)));
+                    member,
+                    offered == null
+                            ? editor.group.shown().of(member.id())
+                            : offered.byProtocol().getOrDefault(protocol, Bytes.EMPTY)));
         }
         return all;
     }

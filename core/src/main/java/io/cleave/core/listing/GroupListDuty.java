@@ -2,6 +2,7 @@ package io.cleave.core.listing;
 
 import io.cleave.core.Clock;
 import io.cleave.core.protocol.Directory.ListPromised.Promise;
+import io.cleave.core.ring.Address;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
@@ -9,6 +10,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -25,7 +27,7 @@ public final class GroupListDuty {
 
     private static final int MAX_CLIENTS = 4096;
 
-    private record Visit(long atNanos, boolean gotNothing, long askedIncarnation) {}
+    private record Visit(long atNanos, boolean gotNothing, long askedIncarnation, ListCalls calls) {}
 
     private final int self;
     private final Clock clock;
@@ -75,16 +77,22 @@ public final class GroupListDuty {
      */
     public synchronized void note(long client, boolean gotNothing, Table whenAsked) {
         Member asked = whenAsked.member(self);
-        visits.remove(client);
+        Visit earlier = visits.remove(client);
         visits.put(
                 client,
                 new Visit(
                         clock.nanos(),
                         gotNothing,
-                        asked == null ? 0 : asked.incarnation().joinedAt()));
+                        asked == null ? 0 : asked.incarnation().joinedAt(),
+                        earlier == null ? new ListCalls() : earlier.calls()));
         if (visits.size() > MAX_CLIENTS) {
             visits.remove(visits.keySet().iterator().next());
         }
+    }
+
+    /** For the lister, once for each request and after it has been {@linkplain #note noted}. */
+    public synchronized void countCall(long client) {
+        Objects.requireNonNull(visits.get(client)).calls().add(clock.nanos());
     }
 
     /**
@@ -93,7 +101,7 @@ public final class GroupListDuty {
      * @param joinedAt of the incarnation that the asker takes for the lister. If it is an earlier one, the asker has missed a time
      *     in which clients weren't told of this node.
      */
-    public synchronized Promise promiseTo(long client, long joinedAt, Table table) {
+    public synchronized Promise promiseTo(Address asker, long client, long joinedAt, Table table) {
         Visit last = visits.get(client);
         boolean isRecent = last != null && isWithin(ONE_CALL, last.atNanos());
         if (!isLister(table) || (last != null && isRecent && last.gotNothing())) {
@@ -101,7 +109,10 @@ public final class GroupListDuty {
         }
         Promise unasked = table.isLive(new Incarnation(self, joinedAt)) ? Promise.IF_ASKED : Promise.NONE;
         // Since an eviction, the client may have been told of the nodes without this one.
-        return last != null && isRecent && table.isLive(new Incarnation(self, last.askedIncarnation()))
+        return last != null
+                        && isRecent
+                        && table.isLive(new Incarnation(self, last.askedIncarnation()))
+                        && last.calls().spend(asker, clock.nanos())
                 ? Promise.WAS_ASKED
                 : unasked;
     }

@@ -16,21 +16,24 @@ public final class WriteLimiter {
 
     private final RateLimiter all;
     private final RateLimiter groups;
+    private final RateLimiter commits;
     private final RateLimiter topics;
 
     public WriteLimiter(String token) {
         all = new RateLimiter(token, false);
         groups = new RateLimiter(token, false, GROUPS_BURST_BYTES);
+        commits = new RateLimiter(token, false, GROUPS_BURST_BYTES);
         topics = new RateLimiter(token, false, TOPICS_BURST_BYTES);
     }
 
     public void setQuota(long quota, long nowNanos) {
         all.setQuota(quota, nowNanos);
         groups.setQuota(quota, nowNanos);
+        commits.setQuota(quota, nowNanos);
         topics.setQuota(quota, nowNanos);
     }
 
-    /** Appends can make a share small, so the other two keep the whole quota at each node. */
+    /** Appends can make a share small, so the others keep the whole quota at each node. */
     public void setShare(long share, long nowNanos) {
         all.setShare(share, nowNanos);
     }
@@ -43,6 +46,11 @@ public final class WriteLimiter {
     /** Returns the nanoseconds to wait. */
     public long chargeGroups(long bytes, long nowNanos) {
         return chargeBesideAppends(groups, bytes, nowNanos);
+    }
+
+    /** Apart from the groups' other writes, so that no join waits for them. Returns the nanoseconds to wait. */
+    public long chargeCommits(long bytes, long nowNanos) {
+        return chargeBesideAppends(commits, bytes, nowNanos);
     }
 
     /** For creating, editing, trimming and deleting them. Returns the nanoseconds to wait. */

@@ -66,6 +66,22 @@ class GroupCoordinatorTest {
     }
 
     @Test
+    void aDescriptionKeepsItsSubscriptionsThroughMoves_alsoAStaticMembersAfterItsRestart() {
+        joinAlone("static");
+        for (int restarts = 0; restarts < 2; restarts++) {
+            move();
+            assertThat(ask(new GroupRequest.Describe(ID)).members())
+                    .singleElement()
+                    .satisfies(
+                            member -> assertThat(member.subscription().array()).containsExactly(1));
+            join(new Sender("", "static", -1), "range");
+        }
+
+        pass(SESSION.multipliedBy(2));
+        assertThat(coordinator.group().shown().heapBytes()).isZero();
+    }
+
+    @Test
     void aStartingPointIsShownAsAnOffsetAndReplacesNone() {
         Sender member = joinAlone("");
         commit(member, READ, 5);

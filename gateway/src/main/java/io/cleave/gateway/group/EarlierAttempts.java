@@ -1,6 +1,7 @@
 package io.cleave.gateway.group;
 
 import io.cleave.gateway.forward.RawMessage;
+import io.cleave.server.kafka.group.CommitPace;
 import java.util.Set;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -16,6 +17,7 @@ final class EarlierAttempts {
             Errors.FENCED_INSTANCE_ID,
             Errors.ILLEGAL_GENERATION,
             Errors.REBALANCE_IN_PROGRESS,
+            CommitPace.OVER_THE_RATE,
             Errors.INVALID_COMMIT_OFFSET_SIZE);
 
     private boolean mayBeStored;

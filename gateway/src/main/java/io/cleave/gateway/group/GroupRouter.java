@@ -8,6 +8,7 @@ import io.cleave.gateway.forward.Forwarder;
 import io.cleave.gateway.forward.RawMessage;
 import io.cleave.gateway.forward.RetryPolicy;
 import io.cleave.gateway.forward.VerbatimCall;
+import io.cleave.server.kafka.group.CommitPace;
 import io.cleave.server.kafka.group.FindCoordinatorApi;
 import io.cleave.server.kafka.group.OffsetDeleteRequest;
 import io.cleave.server.kafka.memory.MemoryPool;
@@ -250,6 +251,11 @@ public final class GroupRouter {
 
     private void commit(KafkaRequest request, String group, boolean isMember, Runnable expectRepeat) {
         Consumer<RawMessage> answer = response -> {
+            if (commitHas(response, CommitPace.OVER_THE_RATE.code())) {
+                request.answer(RepeatedCommits.answerTo(
+                        request.parse(new OffsetCommitRequestData()), CommitPace.refusalFor(request)));
+                return;
+            }
             if (commitHas(response, Errors.COORDINATOR_LOAD_IN_PROGRESS.code())) {
                 expectRepeat.run();
             }

@@ -83,7 +83,16 @@ class FormerCoordinatorIT {
                 assertThat(answer.topics().get(0).partitions().get(0).committedOffset())
                         .isEqualTo(7);
             }
-            assertThatIOException().isThrownBy(() -> offsets(former, LIBRDKAFKA, fetchOf(group, topic, 10_000)));
+            await().atMost(Stock.TIMEOUT)
+                    .ignoreExceptions()
+                    .untilAsserted(() -> assertThat(offsets(former, LIBRDKAFKA, fetchOf(group, topic, 10_000))
+                                    .topics()
+                                    .get(0)
+                                    .partitions())
+                            .hasSize(10_000)
+                            .anyMatch(partition -> partition.committedOffset() == 7));
+            assertThatIOException()
+                    .isThrownBy(() -> offsets(former, LIBRDKAFKA, fetchOf(group, "t".repeat(249), 20_000)));
             assertThat(offsets(former, "apache-kafka-java", named).errorCode())
                     .isEqualTo(Errors.NOT_COORDINATOR.code());
 

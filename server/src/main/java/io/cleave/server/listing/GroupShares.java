@@ -44,9 +44,15 @@ public final class GroupShares {
     private final ScheduledExecutorService thread;
     private final GroupListDuty duty;
     private final SharedRuns<Optional<GroupList>> ownLists;
+    private final GroupPages ownPages = new GroupPages();
+
+    /** Says whether it has brought those pages up to date. */
+    private final SharedRuns<Boolean> refreshes;
+
     private final SharedRuns<Optional<List<Summary>>> wholeLists;
     private final OwnerCalls<Directory.GroupsListed> pages;
     private final OwnerCalls<Promise> promises;
+    private boolean holdsPages;
 
     /** @param ownGroups asks the node for the groups that it holds. An answer also proves that the node hasn't been replaced. */
     public GroupShares(
@@ -64,6 +70,10 @@ public final class GroupShares {
         pages = new OwnerCalls<>(network);
         promises = new OwnerCalls<>(network);
         ownLists = new SharedRuns<>(answer -> ownGroups.accept(list -> onThread(() -> answer.accept(list))));
+        refreshes = new SharedRuns<>(answer -> ownLists.ask(own -> {
+            own.ifPresent(this::holdPages);
+            answer.accept(own.isPresent());
+        }));
         wholeLists = new SharedRuns<>(
                 answer -> new GroupGathering(this::askForPage, tables, thread, answer).askForWhatIsLeft());
     }
@@ -82,7 +92,7 @@ public final class GroupShares {
 
     public void receive(Address from, Directory message) {
         if (message instanceof Directory.ListGroups question) {
-            onThread(() -> ownLists.ask(own -> network.send(from, pageOf(own, question))));
+            onThread(() -> answerWithPage(question, page -> network.send(from, page)));
         } else if (message instanceof Directory.GroupsListed page) {
             pages.answered(page.id(), page);
         } else if (message instanceof Directory.WillYouList question) {
@@ -92,19 +102,35 @@ public final class GroupShares {
                             question.id(),
                             own.isEmpty()
                                     ? Promise.NONE
-                                    : duty.promiseTo(question.client(), question.listerJoinedAt(), table())))));
+                                    : duty.promiseTo(from, question.client(), question.listerJoinedAt(), table())))));
         } else if (message instanceof Directory.ListPromised promised) {
             promises.answered(promised.id(), promised.promise());
         }
     }
 
-    private static Directory.GroupsListed pageOf(Optional<GroupList> own, Directory.ListGroups question) {
-        return own.map(list -> GroupPages.answer(question, list)).orElseGet(() -> GroupPages.refusal(question));
+    private void answerWithPage(Directory.ListGroups question, Consumer<Directory.GroupsListed> answer) {
+        if (ownPages.isContinuedBy(question)) {
+// Other work gets its turns between the pages.
+onThread(() -> answer.accept(ownPages.answer(question)));
+        } else {
+            refreshes.ask(isFresh -> answer.accept(isFresh ? ownPages.answer(question) : GroupPages.refusal(question)));
+        }
+    }
+
+    private void holdPages(GroupList own) {
+        ownPages.take(own);
+        if (!holdsPages) {
+            holdsPages = true;
+            var unused = after(PATIENCE, () -> {
+                holdsPages = false;
+                ownPages.forget();
+            });
+        }
     }
 
     private void askForPage(int node, List<HashRange> ranges, Consumer<Optional<Directory.GroupsListed>> answer) {
         if (node == self) {
-            ownLists.ask(own -> answer.accept(Optional.of(pageOf(own, new Directory.ListGroups(0, ranges)))));
+answerWithPage(new Directory.ListGroups(0, ranges), page -> answer.accept(Optional.of(page)));
         } else {
             ask(pages, table().member(node), id -> new Directory.ListGroups(id, ranges), PAGE_TIMEOUT, answer);
         }
@@ -154,6 +180,7 @@ public final class GroupShares {
         private final Future<?> deadline = after(PATIENCE, () -> end(Optional.empty(), false));
         private final Table whenAsked = table();
         private int looks;
+        private boolean isCounted;
         private boolean isOver;
 
         Request(long client, BooleanSupplier isAbandoned, Consumer<Optional<List<Summary>>> answer) {
@@ -191,6 +218,10 @@ public final class GroupShares {
             }
             if (duty.isLister(table)) {
                 duty.note(client, false, whenAsked);
+                if (!isCounted) {
+                    isCounted = true;
+                    duty.countCall(client);
+                }
                 otherwise.accept(Promise.NONE);
                 return;
             }

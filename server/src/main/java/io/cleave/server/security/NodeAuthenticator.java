@@ -148,7 +148,8 @@ public final class NodeAuthenticator implements Authenticator, AutoCloseable {
                 throttleOf(account.reads()),
                 throttleOf(account.others()),
                 bytes -> account.writes().chargeGroups(bytes, System.nanoTime()),
-                bytes -> account.writes().chargeTopics(bytes, System.nanoTime()));
+                bytes -> account.writes().chargeTopics(bytes, System.nanoTime()),
+                bytes -> account.writes().chargeCommits(bytes, System.nanoTime()));
         account.principal().setThrottles(quota.limitsBytes() ? throttles : null);
     }
 

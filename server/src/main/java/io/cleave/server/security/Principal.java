@@ -81,6 +81,12 @@ public final class Principal {
         }
     }
 
+    /** For what a commit has put into the log. Returns the nanoseconds until that is paid for. */
+    public long chargeCommitWrite(int bytes) {
+        Throttles current = throttles;
+        return current == null ? 0 : current.commitWrites().charge(bytes);
+    }
+
     /** For what a change to a topic has put into a log. Returns the nanoseconds until that is paid for. */
     public long chargeTopicWrite(int bytes) {
         Throttles current = throttles;

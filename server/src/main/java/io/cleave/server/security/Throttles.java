@@ -5,8 +5,15 @@ package io.cleave.server.security;
  *
  * @param groupWrites for the bytes that its requests about groups put into the log
  * @param topicWrites the same for its changes to topics, in whichever node's log
+ * @param commitWrites the same for its commits of offsets, which don't count among the groups' writes
  */
-public record Throttles(Throttle writes, Throttle reads, Throttle others, Throttle groupWrites, Throttle topicWrites) {
+public record Throttles(
+        Throttle writes,
+        Throttle reads,
+        Throttle others,
+        Throttle groupWrites,
+        Throttle topicWrites,
+        Throttle commitWrites) {
     public enum Kind {
         WRITE,
         READ,
@@ -20,7 +27,7 @@ public record Throttles(Throttle writes, Throttle reads, Throttle others, Thrott
 
     /** For a server that has no log. */
     public Throttles(Throttle writes, Throttle reads, Throttle others) {
-        this(writes, reads, others, bytes -> 0, bytes -> 0);
+        this(writes, reads, others, bytes -> 0, bytes -> 0, bytes -> 0);
     }
 
     public Throttle of(Kind kind) {

@@ -8,6 +8,7 @@ import io.cleave.core.group.GroupIds;
 import io.cleave.core.group.GroupList;
 import io.cleave.core.group.GroupResponse.Summary;
 import io.cleave.core.group.GroupState;
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.listing.GroupListDuty;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.ring.Address;
@@ -48,6 +49,7 @@ class GroupSharesTest implements Clock {
     private Table table = Table.UNSEEDED;
     private long nanos;
     private int messages;
+    private int looks;
     private boolean dropsPromises;
 
     GroupSharesTest() {
@@ -134,6 +136,35 @@ class GroupSharesTest implements Clock {
         nodes.put(0, paused);
 
         assertWhole(share(1), share(2));
+    }
+
+    @Test
+    void anOwnerGoesThroughItsGroupsOnceForAllPagesOfAList_andAgainForTheNextList() {
+        assertWhole(share(0));
+        assertThat(looks).isEqualTo(3);
+
+        assertWhole(share(0));
+        assertThat(looks).isEqualTo(6);
+    }
+
+    @Test
+    void aClientThatDoesNotKnowOfTheListerIsNotTakenForItsTwinWhoseCallIsOver() {
+        evict(0, 1);
+        bringBack(0);
+        assertWhole(share(0), share(1), share(2));
+
+        assertWhole(share(1), share(2));
+    }
+
+    @Test
+    void norForATwinInTheMiddleOfItsCall() {
+        evict(0, 1);
+        bringBack(0);
+        assertWhole(share(0));
+
+        int listed = joined(share(1), share(2)).size();
+
+        KnownBug.stillShows("twin-shortens-group-list", () -> assertThat(listed).isEqualTo(GROUPS.size()));
     }
 
     @Test
@@ -246,6 +277,7 @@ class GroupSharesTest implements Clock {
     }
 
     private GroupList heldBy(int node) {
+        looks++;
         List<HashRange> served = lagging.getOrDefault(node, table).partitions().stream()
                 .filter(partition -> partition.owner().node() == node)
                 .map(Partition::range)

@@ -13,6 +13,8 @@ import io.cleave.core.table.Incarnation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -53,6 +55,8 @@ final class Frames {
             ApiKeys.END_TXN,
             ApiKeys.TXN_OFFSET_COMMIT);
 
+    private static final int MAX_NAME_BYTES = 512;
+
     private Frames() {}
 
     /** Whether an {@link #introduction} must go ahead of it. */
@@ -73,6 +77,9 @@ final class Frames {
         ByteBuffer origin =
                 ByteBuffer.allocate(2 * Long.BYTES).putLong(guest.gateway()).putLong(guest.connectedAtNanos());
         request.unknownTaggedFields().add(new RawTaggedField(Tags.CLIENT_GATEWAY, origin.array()));
+        byte[] name = (guest.host() + " " + guest.clientId()).getBytes(StandardCharsets.UTF_8);
+        request.unknownTaggedFields()
+                .add(new RawTaggedField(Tags.CLIENT_NAME, Arrays.copyOf(name, Math.min(name.length, MAX_NAME_BYTES))));
         greetedAtNanos.ifPresent(nanos ->
                 request.unknownTaggedFields().add(tag(Tags.CLIENT_AGE_WHEN_GREETED, nanos - guest.connectedAtNanos())));
         return request;

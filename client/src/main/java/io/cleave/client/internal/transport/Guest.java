@@ -8,4 +8,11 @@ package io.cleave.client.internal.transport;
  * @param gateway differs between any two runs of a gateway
  * @param backlogNanos how long it may have waited for a paused gateway to accept it
  */
-public record Guest(long clientKey, long connectionId, long gateway, long connectedAtNanos, long backlogNanos) {}
+public record Guest(
+        long clientKey,
+        long connectionId,
+        long gateway,
+        long connectedAtNanos,
+        long backlogNanos,
+        String host,
+        String clientId) {}

@@ -18,7 +18,6 @@ import io.cleave.core.ordering.Tenure;
 import io.cleave.core.protocol.Transacted;
 import io.cleave.core.ring.Participant;
 import io.cleave.core.ring.TransactionRef;
-import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.TopicMemory;
 import java.util.List;
 import java.util.Objects;
@@ -214,7 +213,9 @@ public final class GroupRequestHandler {
         List<GroupChange> edits = changes.stream()
                 .filter(change -> !(change instanceof GroupChange.Note))
                 .toList();
-        List<GroupChange> logged = state.log.formatLevel() >= FormatLevel.SECOND ? changes : edits;
+        List<GroupChange> logged = changes.stream()
+                .filter(change -> change.formatLevel() <= state.log.formatLevel())
+                .toList();
         if (coordinator.isDeleted()) {
             written.logged(runtime.delete(coordinator, group.tombstone()), true);
             sweep.changed(group, -group.heapBytes(), 0);

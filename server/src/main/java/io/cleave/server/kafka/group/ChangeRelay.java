@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.group;
 
+import io.cleave.common.SystemClock;
 import io.cleave.core.group.ClientsChange;
 import io.cleave.core.group.CommittedOffset;
 import io.cleave.core.group.GroupBroker;
@@ -44,6 +45,7 @@ final class ChangeRelay {
     /** Tells this process's clock from any other. */
     private final long run = ThreadLocalRandom.current().nextLong() | 1;
 
+    private final RelayAllowance allowance = new RelayAllowance(SystemClock.INSTANCE);
     private final int self;
     private final GroupBroker broker;
     private final Network network;
@@ -60,16 +62,22 @@ final class ChangeRelay {
 
     /** A member finds its new coordinator by itself. */
     static boolean carries(GroupRequest<?> request) {
-        long bytes = committedBy(request).stream()
+        return request instanceof GroupRequest.Delete
+                || (bytesOf(request) > 0
+                        && !(request instanceof GroupRequest.CommitOffsets commit
+                                && !commit.sender().equals(GroupRequest.Sender.NO_MEMBER)));
+    }
+
+    boolean hasRoomFor(GroupRequest<?> request) {
+        return allowance.admits(bytesOf(request));
+    }
+
+    private static long bytesOf(GroupRequest<?> request) {
+        return committedBy(request).stream()
                         .mapToLong(each -> OffsetsRelay.bytesOf(each.key())
                                 + each.committed().metadata().length())
                         .sum()
                 + deletedBy(request).stream().mapToLong(OffsetsRelay::bytesOf).sum();
-        return request instanceof GroupRequest.Delete
-                || (bytes > 0
-                        && bytes <= OffsetsRelay.MAX_BYTES
-                        && !(request instanceof GroupRequest.CommitOffsets commit
-                                && !commit.sender().equals(GroupRequest.Sender.NO_MEMBER)));
     }
 
     /** Whether the group has changed its owner since that ring, so that a request from then may have been given up. */

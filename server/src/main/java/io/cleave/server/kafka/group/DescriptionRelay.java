@@ -50,8 +50,12 @@ final class DescriptionRelay {
     void receive(Address from, Directory message) {
         if (message instanceof Directory.PassedDescribe passed && GroupIds.isLegal(passed.group())) {
             broker.coordinate(new GroupRequest.Describe(passed.group()), found -> {
-                Described whole = messageOf(passed.id(), found);
-                network.send(from, bytesOf(whole) <= passed.maxBytes() ? whole : refusal(passed.id(), true));
+                Described answer = messageOf(passed.id(), found, true);
+                if (bytesOf(answer) > MAX_BYTES) {
+                    // The rest of a group always fits.
+                    answer = messageOf(passed.id(), found, false);
+                }
+                network.send(from, bytesOf(answer) <= passed.maxBytes() ? answer : refusal(passed.id(), true));
             });
         } else if (message instanceof Described answer) {
             calls.answered(answer.id(), answer);
@@ -85,7 +89,7 @@ final class DescriptionRelay {
                 .thenApply(answer -> answer.orElse(REFUSAL));
     }
 
-    private static Described messageOf(long id, Description found) {
+    private static Described messageOf(long id, Description found, boolean withSubscriptions) {
         boolean exists = found.error() == GroupError.NONE;
         List<Described.Member> members = found.members().stream()
                 .map(each -> new Described.Member(
@@ -93,7 +97,7 @@ final class DescriptionRelay {
                         each.member().instanceId(),
                         each.member().client().id(),
                         each.member().client().host(),
-                        GroupAdminApi.shownSubscription(each).array(),
+                        (withSubscriptions ? GroupAdminApi.shownSubscription(each) : Bytes.EMPTY).array(),
                         each.member().assignment().array()))
                 .toList();
         boolean served = exists || found.error() == GroupError.GROUP_ID_NOT_FOUND;

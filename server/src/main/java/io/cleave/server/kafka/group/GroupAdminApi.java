@@ -13,6 +13,7 @@ import io.cleave.core.group.GroupMember;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.group.GroupResponse;
 import io.cleave.core.group.GroupState;
+import io.cleave.core.group.ShownSubscriptions;
 import io.cleave.server.kafka.common.Unkeyed;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.listing.GroupShares;
@@ -37,9 +38,6 @@ record GroupAdminApi(GroupCalls calls, GroupShares shares, HeartbeatRelay relay)
 
     /** Earlier versions describe a group that doesn't exist as a dead one. */
     private static final short FIRST_DESCRIBE_THAT_SAYS_NOT_FOUND = 6;
-
-    /** Subscriptions are only a courtesy in a description, and a group may have a hundred of this size. */
-    private static final int MAX_DESCRIBED_SUBSCRIPTION_BYTES = 4096;
 
     /** As in Kafka, a client asks every node and joins the answers. A gateway checks for itself that no range is left out. */
     void list(KafkaRequest request) {
@@ -124,7 +122,7 @@ record GroupAdminApi(GroupCalls calls, GroupShares shares, HeartbeatRelay relay)
     }
 
     static Bytes shownSubscription(GroupResponse.Subscriber member) {
-        return member.subscription().size() <= MAX_DESCRIBED_SUBSCRIPTION_BYTES ? member.subscription() : Bytes.EMPTY;
+        return member.subscription().size() <= ShownSubscriptions.MAX_BYTES_EACH ? member.subscription() : Bytes.EMPTY;
     }
 
     private static DescribedGroup described(GroupResponse.Description found, short version) {

@@ -18,6 +18,7 @@ public final class GroupApis {
     private final MembershipApi membership;
     private final OffsetsApi offsets;
     private final GroupAdminApi admin;
+    private final CommitPace pace = new CommitPace();
 
     /** Completes when every request so far has been put to the node. A commit first waits for its topics' owners. */
     private CompletableFuture<?> turn = CompletableFuture.completedFuture(null);
@@ -63,6 +64,7 @@ public final class GroupApis {
 
     /** It waits for no earlier request. */
     public void heartbeat(KafkaRequest request) {
+        pace.heartbeat();
         membership.heartbeat(request);
     }
 
@@ -71,7 +73,12 @@ public final class GroupApis {
     }
 
     public void commit(KafkaRequest request) {
-        inTurn(request, offsets.prepareCommit(request).thenCompose(step -> afterCatchingUp(request, step)));
+        pace.admit(request)
+                .ifPresent(paid -> inTurn(
+                        request,
+                        offsets.prepareCommit(request)
+                                .thenCombine(paid, (step, now) -> step)
+                                .thenCompose(step -> afterCatchingUp(request, step))));
     }
 
     public void commitInTransaction(KafkaRequest request) {

@@ -6,7 +6,9 @@ import io.cleave.core.group.GroupBroker;
 import io.cleave.core.group.GroupError;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.node.state.Broker;
+import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.KafkaRequest;
+import io.cleave.server.security.Principal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -110,7 +112,7 @@ record GroupCalls(GroupBroker broker, RelayedChanges relayed, Executor thread) {
     private <R> void coordinate(
             KafkaRequest request, GroupRequest<R> question, Supplier<ClientsChange<R>> asChange, Consumer<R> answer) {
         boolean onlyLooks = question instanceof GroupRequest.Describe || question instanceof GroupRequest.FetchOffsets;
-        IntConsumer written = request.access().principal()::chargeGroupWrite;
+        IntConsumer written = chargeFor(request);
         if (!request.access().may(onlyLooks ? Permission.DESCRIBE_GROUP : Permission.USE_GROUP, question.groupId())) {
             answer.accept(question.failure(GroupError.GROUP_AUTHORIZATION_FAILED));
         } else if (!request.api().ordering().takesClaim() || isOwnLeave(question)) {
@@ -178,6 +180,11 @@ record GroupCalls(GroupBroker broker, RelayedChanges relayed, Executor thread) {
         return question instanceof GroupRequest.Leave leave
                 && leave.members().stream()
                         .noneMatch(member -> member.memberId().isEmpty());
+    }
+
+    static IntConsumer chargeFor(KafkaRequest request) {
+        Principal token = request.access().principal();
+        return request.api() == Api.OFFSET_COMMIT ? token::chargeCommitWrite : token::chargeGroupWrite;
     }
 
     static short codeOf(GroupError error) {

@@ -60,10 +60,10 @@ final class MembershipApi {
         JoinGroupRequestData asked = request.parse(new JoinGroupRequestData());
         Map<String, Bytes> offered = new LinkedHashMap<>();
         asked.protocols().forEach(protocol -> offered.putIfAbsent(protocol.name(), Bytes.wrap(protocol.metadata())));
-        String clientId = request.clientId();
+        String clientId = request.origin().clientId();
         var client = new GroupMember.Client(
                 clientId.substring(0, Math.min(clientId.length(), MAX_CLIENT_ID_LENGTH)),
-                request.clientHost(),
+                request.origin().host(),
                 asked.sessionTimeoutMs(),
                 asked.rebalanceTimeoutMs() < 0 ? asked.sessionTimeoutMs() : asked.rebalanceTimeoutMs());
         var join = new GroupRequest.Join(

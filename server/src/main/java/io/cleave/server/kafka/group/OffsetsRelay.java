@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.group;
 
+import io.cleave.common.SystemClock;
 import io.cleave.core.group.CommittedOffset;
 import io.cleave.core.group.GroupBroker;
 import io.cleave.core.group.GroupError;
@@ -33,11 +34,9 @@ final class OffsetsRelay {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
     private static final Fetched REFUSED = new Fetched(GroupError.NOT_COORDINATOR, Map.of());
 
-    /** Of a question or an answer, roughly. No budget counts them, but a connection has few requests open. */
-    static final int MAX_BYTES = 128 << 10;
-
     private static final int ENTRY_BYTES = 32;
 
+    private final RelayAllowance allowance = new RelayAllowance(SystemClock.INSTANCE);
     private final GroupBroker broker;
     private final Network network;
     private final Supplier<Table> tables;
@@ -66,7 +65,7 @@ final class OffsetsRelay {
         String group = question.groupId();
         List<OffsetKey> keys = question.keys();
         List<OffsetKey> named = Objects.requireNonNullElse(keys, List.of());
-        if (named.stream().mapToLong(OffsetsRelay::bytesOf).sum() > MAX_BYTES) {
+        if (!allowance.admits(named.stream().mapToLong(OffsetsRelay::bytesOf).sum())) {
             return CompletableFuture.completedFuture(REFUSED);
         }
         Member owner = OwnerCalls.liveOwner(tables.get(), GroupIds.hash(group));
@@ -85,7 +84,7 @@ final class OffsetsRelay {
         return new Fetched(GroupError.NONE, offsets, Set.copyOf(answer.unstable()));
     }
 
-    private static FetchAnswer answerOf(long id, Fetched fetched) {
+    private FetchAnswer answerOf(long id, Fetched fetched) {
         List<FetchAnswer.Offset> offsets = new ArrayList<>();
         long bytes =
                 fetched.unstable().stream().mapToLong(OffsetsRelay::bytesOf).sum();
@@ -94,7 +93,7 @@ final class OffsetsRelay {
 
             offsets.add(new FetchAnswer.Offset(each.getKey(), each.getValue()));
         }
-        return bytes > MAX_BYTES
+        return !allowance.admits(bytes)
                 ? new FetchAnswer(id, false, List.of(), List.of())
                 : new FetchAnswer(id, fetched.error() == GroupError.NONE, offsets, List.copyOf(fetched.unstable()));
     }

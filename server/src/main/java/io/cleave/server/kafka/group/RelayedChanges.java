@@ -32,7 +32,7 @@ final class RelayedChanges {
             // It may have been given up during the move. The client's next call comes over a new connection.
             request.closeAfterAnswer();
             answer.accept(refusal);
-        } else if (isBusy.compareAndSet(false, true)) {
+        } else if (relay.hasRoomFor(change.request()) && isBusy.compareAndSet(false, true)) {
             var unused = relay.pass(change, ringAtStart, OwnerClock.NONE)
                     .thenCompose(first -> first.isEmpty()
                             ? CompletableFuture.completedFuture(refusal)
@@ -60,7 +60,7 @@ final class RelayedChanges {
                         request.lateness().dropConnection("the group's owner didn't answer its change");
                         return refusal;
                     }
-                    request.access().principal().chargeGroupWrite(last.get().writtenBytes());
+                    GroupCalls.chargeFor(request).accept(last.get().writtenBytes());
                     return last.filter(answer -> !answer.late())
                             .map(answer -> ChangeRelay.resultOf(change.request(), answer));
                 });

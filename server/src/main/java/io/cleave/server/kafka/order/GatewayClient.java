@@ -3,7 +3,9 @@ package io.cleave.server.kafka.order;
 import io.cleave.common.Tags;
 import io.cleave.core.ordering.Attempt;
 import io.cleave.core.ordering.ClientConnection;
+import io.cleave.server.kafka.wire.KafkaRequest;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 
 /**
  * What a gateway has told this node of its client's connection. The gateway gives that connection's age when it sends its
@@ -13,12 +15,15 @@ final class GatewayClient {
     /** Keeps sums of dates and ages from overflowing. */
     private static final long MAX_AGE_NANOS = 1L << 58;
 
+    private static final int MAX_NAME_BYTES = 1024;
+
     final long id;
 
     private final long greetedAtNanos;
     private long beganByNanos = Long.MAX_VALUE;
     private long beganAfterNanos = Long.MAX_VALUE;
     private long backlogNanos;
+    private String hostAndId = "";
 
     // Without word of these, each connection counts as one to a gateway of its own.
     private long gateway;
@@ -40,8 +45,18 @@ final class GatewayClient {
         } else if (tag == Tags.CLIENT_GATEWAY && data.remaining() == 2 * Long.BYTES) {
             gateway = data.getLong();
             beganAtGateway = data.getLong();
+        } else if (tag == Tags.CLIENT_NAME && data.remaining() <= MAX_NAME_BYTES) {
+            hostAndId = StandardCharsets.UTF_8.decode(data).toString();
         } else if (tag == Tags.CLIENT_AGE_WHEN_GREETED && data.remaining() == Long.BYTES) {
             beganAfterNanos = greetedAtNanos - bounded(data.getLong());
+        }
+    }
+
+    /** An earlier build's gateway gives no name. */
+    void name(KafkaRequest request) {
+        int space = hostAndId.indexOf(' ');
+        if (space >= 0) {
+            request.setOrigin(new KafkaRequest.Origin(hostAndId.substring(0, space), hostAndId.substring(space + 1)));
         }
     }
 

@@ -106,6 +106,9 @@ public final class Sender {
         if (gatewayClient != null && takesTurns) {
             all.replaceOlder(this, gatewayClient.id);
         }
+        if (gatewayClient != null && request.api() == Api.JOIN_GROUP) {
+            gatewayClient.name(request);
+        }
         request.lateness().orderBy(new Claim(request.api(), attemptBy(client), ring, takesTurns));
         if (request.api().changesTopics() && all.admins.mayConcern(number, client)) {
             queryThread.execute(() -> retireOlderAdmins(request, client));

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * #on}, so that a failure closes its connection instead of leaving it unanswered.
  */
 public final class KafkaRequest {
+    public record Origin(String host, String clientId) {}
+
     final Connection connection;
     private final OpenRequests.Slot slot;
     private final long arrivedAtNanos;
@@ -34,6 +36,7 @@ public final class KafkaRequest {
     private final RingTags tags = new RingTags();
     private final Lateness lateness;
     private @Nullable NodeInfo home;
+    private @Nullable Origin origin;
 
     KafkaRequest(
             Connection connection,
@@ -131,6 +134,16 @@ public final class KafkaRequest {
 
     public String clientHost() {
         return connection.remoteHost();
+    }
+
+    /** The client to show to operators, which may be behind a gateway. That is only the sender's word, so decide nothing by it. */
+    public Origin origin() {
+        return origin == null ? new Origin(clientHost(), clientId()) : origin;
+    }
+
+    /** Before it goes to its handler. */
+    public void setOrigin(Origin named) {
+        origin = named;
     }
 
     /** The bytes that it holds in memory until it is answered. */

@@ -9,7 +9,6 @@ import io.cleave.core.group.GroupBroker;
 import io.cleave.core.group.GroupError;
 import io.cleave.core.group.GroupList;
 import io.cleave.core.group.GroupRequest;
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.quota.WriteLimiter;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Table;
@@ -55,6 +54,7 @@ import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
@@ -62,6 +62,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -173,6 +174,22 @@ class CostlyRequestsTest implements GroupBroker {
     }
 
     @Test
+    void aDeletionOfManyGroupsTakesTheSameWorkForEach() {
+        long few = workToDelete(2_000);
+
+        assertThat(workToDelete(100_000)).isLessThan(100 * few);
+    }
+
+    private long workToDelete(int groups) {
+        List<String> ids = IntStream.range(0, groups).mapToObj(i -> "g" + i).toList();
+        EmbeddedChannel channel = connect("a");
+        return WideChangesTest.bytesAllocatedBy(() -> {
+            send(channel, new DeleteGroupsRequestData().setGroupsNames(ids));
+            assertThat(answerAll()).isEqualTo(groups);
+        });
+    }
+
+    @Test
     void aGroupsDeletionIsAuditedAtOnce_andAlsoIfItsClientHasGone() {
         error = GroupError.NONE;
         EmbeddedChannel channel = connect("a");
@@ -192,7 +209,6 @@ class CostlyRequestsTest implements GroupBroker {
                 new JoinGroupRequestData().setGroupId("g"),
                 new SyncGroupRequestData().setGroupId("g"),
                 new LeaveGroupRequestData().setGroupId("g"),
-                new OffsetCommitRequestData().setGroupId("g"),
                 new OffsetDeleteRequestData().setGroupId("g"),
                 new DeleteGroupsRequestData().setGroupsNames(List.of("g")));
     }
@@ -200,10 +216,7 @@ class CostlyRequestsTest implements GroupBroker {
     @ParameterizedTest
     @MethodSource("changesToAGroup")
     void aChangeThatWritesBeyondTheWriteRateHoldsUpFurtherChangesAlsoOnNewConnections(ApiMessage change) {
-        WriteLimiter limiter = new WriteLimiter("a");
-        limiter.setQuota(1000, 0);
-        throttles =
-                new Throttles(bytes -> 0, bytes -> 0, bytes -> 0, bytes -> limiter.chargeGroups(bytes, 0), bytes -> 0);
+        limitTheWriteRate();
         bytesWrittenByEach = 10 << 20;
         send(connect("a"), change);
         assertThat(answerAll()).isPositive();
@@ -216,13 +229,29 @@ class CostlyRequestsTest implements GroupBroker {
         assertThat(atNode).hasSize(1);
     }
 
-    @Test
-    void aCommitBeyondTheWriteRateWaitsAndIsNotRefused() {
+    @ParameterizedTest
+    @CsvSource({
+        "librdkafka, THROTTLING_QUOTA_EXCEEDED",
+        "another, THROTTLING_QUOTA_EXCEEDED",
+        "apache-kafka-java, COORDINATOR_LOAD_IN_PROGRESS"
+    })
+    void aCommitFarBeyondTheWriteRateIsRefusedOnAnyConnection_inWordsThatBringNoLateRepeat(
+            String client, Errors expected) {
+        software = client;
         EmbeddedChannel member = commitBeyondTheWriteRate();
+        member.releaseOutbound();
+        var topic = new OffsetCommitRequestData.OffsetCommitRequestTopic()
+                .setName("t")
+                .setPartitions(List.of(new OffsetCommitRequestData.OffsetCommitRequestPartition()));
 
-        send(member, new OffsetCommitRequestData().setGroupId("g"));
-        assertThat(answerAll()).isZero();
-        assertThat(member.outboundMessages()).hasSize(1);
+        for (EmbeddedChannel channel : List.of(member, connect("a"))) {
+            send(channel, new OffsetCommitRequestData().setGroupId("g").setTopics(List.of(topic)));
+            channel.runPendingTasks();
+
+            assertThat(answerAll()).isZero();
+            ByteBuf response = (ByteBuf) channel.outboundMessages().element();
+            assertThat(response.getShort(response.writerIndex() - Short.BYTES)).isEqualTo(expected.code());
+        }
     }
 
     @Test
@@ -231,8 +260,7 @@ class CostlyRequestsTest implements GroupBroker {
 
         send(member, new HeartbeatRequestData().setGroupId("g"));
 
-        KnownBug.stillShows(
-                "write-rate-expels-members", () -> assertThat(atNode).isNotEmpty());
+        assertThat(atNode).isNotEmpty();
     }
 
     @Test
@@ -241,15 +269,23 @@ class CostlyRequestsTest implements GroupBroker {
 
         send(connect("a"), new JoinGroupRequestData().setGroupId("other"));
 
-        KnownBug.stillShows(
-                "write-rate-expels-members", () -> assertThat(atNode).isNotEmpty());
+        assertThat(atNode).isNotEmpty();
+    }
+
+    private void limitTheWriteRate() {
+        WriteLimiter limiter = new WriteLimiter("a");
+        limiter.setQuota(1000, 0);
+        throttles = new Throttles(
+                bytes -> 0,
+                bytes -> 0,
+                bytes -> 0,
+                bytes -> limiter.chargeGroups(bytes, 0),
+                bytes -> 0,
+                bytes -> limiter.chargeCommits(bytes, 0));
     }
 
     private EmbeddedChannel commitBeyondTheWriteRate() {
-        WriteLimiter limiter = new WriteLimiter("a");
-        limiter.setQuota(1000, 0);
-        throttles =
-                new Throttles(bytes -> 0, bytes -> 0, bytes -> 0, bytes -> limiter.chargeGroups(bytes, 0), bytes -> 0);
+        limitTheWriteRate();
         bytesWrittenByEach = 10 << 20;
         EmbeddedChannel member = connect("a");
         send(member, new OffsetCommitRequestData().setGroupId("g"));

@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.wire;
 
+import io.cleave.core.topic.settings.TopicSettings;
 import io.cleave.core.Clock;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.node.Node;
@@ -202,6 +203,13 @@ final class LoneNode implements ConnectionHandler, Clock {
             }
             pass(Duration.ofMillis(20));
         }
+    }
+
+    TopicSettings settingsOf(String topic) {
+        List<TopicResult> results = new ArrayList<>();
+        node.manage(List.of(TopicOrder.of(TopicAction.CHECK, PartitionRef.named(topic))), results::addAll);
+        pass(Duration.ofMillis(100));
+        return results.get(0).settings();
     }
 
     long endOf(String topic) {

@@ -12,12 +12,14 @@ import io.cleave.server.kafka.order.Senders;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -66,6 +68,16 @@ class SenderTest {
         assertThat(attempt.beganAfterNanos()).isBetween(before - 2 * MINUTE, after - 2 * MINUTE);
         assertThat(attempt.connection())
                 .isEqualTo(new ClientConnection(attempt.connection().client(), 8, 9, ClientConnection.Route.GATEWAY));
+    }
+
+    @Test
+    void aMemberThatJoinsThroughAGatewayKeepsItsOwnName() {
+        Link gateway = new Link(node, "cleave").actingFor(7, 1);
+        gateway.greet(new RawTaggedField(Tags.CLIENT_NAME, "10.1.2.3 billing a".getBytes(StandardCharsets.UTF_8)));
+
+        gateway.send(new JoinGroupRequestData());
+
+        assertThat(gateway.last().origin()).isEqualTo(new KafkaRequest.Origin("10.1.2.3", "billing a"));
     }
 
     @Test

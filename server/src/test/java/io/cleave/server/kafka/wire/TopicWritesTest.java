@@ -52,10 +52,16 @@ class TopicWritesTest {
 
     private void chargeWithDebt(Duration debt) {
         node.raiseFormatLevel();
-        node.principal.setThrottles(new Throttles(bytes -> 0, bytes -> 0, bytes -> 0, bytes -> 0, bytes -> {
-            charged += bytes;
-            return charged == 0 ? 0 : debt.toNanos();
-        }));
+        node.principal.setThrottles(new Throttles(
+                bytes -> 0,
+                bytes -> 0,
+                bytes -> 0,
+                bytes -> 0,
+                bytes -> {
+                    charged += bytes;
+                    return charged == 0 ? 0 : debt.toNanos();
+                },
+                bytes -> 0));
     }
 
     private void create(String topic) {
