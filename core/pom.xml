@@ -9,6 +9,11 @@
   <artifactId>cleave-core</artifactId>
   <description>The ring, the table and the protocol's state machines, with no I/O.</description>
 
+  <properties>
+    <!-- The simulations use every core and mind no pause. -->
+    <argLine>-XX:+UseParallelGC -XX:ParallelGCThreads=8 -XX:MaxNewSize=1g</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.google.protobuf</groupId>

@@ -93,3 +93,8 @@ Beside other builds and clusters, at load averages of 100 to 165, two whole buil
 | `DataFolderIT` | A rebalancing move had given the partition another id. | It looks the id up again. |
 | `ControlPlaneIT` | It counted a starved node's eviction from the cluster's start, before its own fault. | It counts from the fault on. |
 | `BookKeeperIT` | The cutover came late, so two faults that are meant to be apart hit two bookies of one ledger. Closing it then waits, as documented. | None. It can recur on a machine that is starved as badly. |
+
+## Shorter tails
+
+At af9bb1b the whole of `.ci/run` took 24.6 minutes: `core` 5.0, `server` 3.6 and the lab 13.4. The first two ended on single classes. `SelfManagementTest` played its 150 seeds on one thread, in 250 s,
+and `InterruptedProceduresTest` its five procedures in turn, in 168 s. Both now run those at once, with the same seeds and steps. `server` runs twelve classes at a time, and `core` uses the parallel collector.

@@ -9,6 +9,11 @@
   <artifactId>cleave-server</artifactId>
   <description>The edges: store, log, Kafka front, peer links and admin API.</description>
 
+  <properties>
+    <!-- These tests mostly wait, so more of them run at once. -->
+    <forkCount>0.375C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.cleave</groupId>

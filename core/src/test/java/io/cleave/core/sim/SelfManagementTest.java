@@ -11,9 +11,10 @@ import io.cleave.core.table.Phase;
 import io.cleave.core.table.Policy;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -84,8 +85,8 @@ class SelfManagementTest {
 
     @Test
     void bothKeepThePromisesWhileThingsFail() {
-        Set<Split.Kind> finished = EnumSet.noneOf(Split.Kind.class);
-        for (long seed = 0; seed < SEEDS_WITH_FAULTS; seed++) {
+        Set<Split.Kind> finished = ConcurrentHashMap.newKeySet();
+        LongStream.range(0, SEEDS_WITH_FAULTS).parallel().forEach(seed -> {
             World world = new World(seed, null);
             Cluster cluster = new Cluster(world, ClusterShape.draw(world));
             cluster.await("the ring is dealt out", cluster::isAtRest, Cluster.RECOVERY_BOUND);
@@ -106,7 +107,7 @@ class SelfManagementTest {
             cluster.store.table().splits().stream()
                     .filter(split -> split.phase() == Phase.DONE)
                     .forEach(split -> finished.add(split.kind()));
-        }
+        });
 
         assertThat(finished).contains(Split.Kind.SPLIT, Split.Kind.MERGE, Split.Kind.REBALANCE);
     }

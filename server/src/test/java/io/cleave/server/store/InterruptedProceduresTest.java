@@ -56,9 +56,13 @@ class InterruptedProceduresTest {
         store.close();
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void aRunThatWasOvertakenAtAnyStepHarmsNothing(Procedure procedure) {
+    /** The procedures have roots of their own and mostly wait, so they run at once. */
+    @Test
+    void aRunThatWasOvertakenAtAnyStepHarmsNothing() {
+        Arrays.stream(Procedure.values()).parallel().forEach(InterruptedProceduresTest::overtakeAtEveryStep);
+    }
+
+    private static void overtakeAtEveryStep(Procedure procedure) {
         int step = 0;
         while (overtake(procedure, step)) {
             step++;
