@@ -1,6 +1,6 @@
 # A secret that is given in the wrong place can be repeated in the complaint
 
-Status: open.
+Status: fixed.
 
 **Found by** independent testing of a fix.
 
@@ -8,6 +8,6 @@ Status: open.
 
 **Cause.** Only complaints about token files and settings hide secrets, and only those that look like tokens.
 
-**Fix.** None yet.
+**Fix.** Every complaint of the command hides tokens, and a file with a key is refused as a configuration before any line of it is quoted.
 
-**Tests.** None yet.
+**Tests.** `CleaveTest` and `ConfigTest`.

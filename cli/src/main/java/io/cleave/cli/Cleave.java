@@ -23,6 +23,7 @@ import io.cleave.cli.terminal.KafkaAccess;
 import io.cleave.cli.terminal.Terminal;
 import io.cleave.cli.topic.FamilyCommands;
 import io.cleave.cli.topic.TopicCommands;
+import io.cleave.common.Secrets;
 import io.cleave.core.Release;
 import io.cleave.server.admin.api.AdminException;
 import io.cleave.server.process.JvmDefaults;
@@ -99,10 +100,20 @@ public final class Cleave {
                 .description("Prints completion for bash and zsh: source <(cleave completion)");
         cleave.addSubcommand("completion", completion);
         cleave.getCommandSpec().usageMessage().footer(FOOTER);
+        CommandLine.IParameterExceptionHandler complain = cleave.getParameterExceptionHandler();
         return cleave.setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
+                .setParameterExceptionHandler(
+                        (wrong, args) -> complain.handleParseException(withoutSecrets(wrong), args))
                 .setExecutionStrategy(Cleave::runUnlessDamaged)
                 .setExecutionExceptionHandler(Cleave::explain);
+    }
+
+    private static CommandLine.ParameterException withoutSecrets(CommandLine.ParameterException wrong) {
+        String hidden = Secrets.hiddenIn(String.valueOf(wrong.getMessage()));
+        return hidden.equals(wrong.getMessage())
+                ? wrong
+                : new CommandLine.ParameterException(wrong.getCommandLine(), hidden);
     }
 
     /** Java replaces the bytes of an argument that the locale can't decode. */
@@ -122,7 +133,8 @@ public final class Cleave {
         Exception failure =
                 KafkaAccess.explain(thrown).map(Exception.class::cast).orElse(thrown);
         if (failure instanceof AdminException || failure instanceof ConfigException) {
-            command.getErr().println("cleave: " + Terminal.printable(String.valueOf(failure.getMessage())));
+            command.getErr()
+                    .println("cleave: " + Terminal.printable(Secrets.hiddenIn(String.valueOf(failure.getMessage()))));
             if (failure instanceof AdminException admin) {
                 return admin.isRefusal() ? ExitCodes.REFUSED : ExitCodes.UNREACHABLE;
             }

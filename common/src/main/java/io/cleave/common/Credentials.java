@@ -1,8 +1,9 @@
 package io.cleave.common;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
@@ -24,7 +25,7 @@ public record Credentials(Path authority, String token) {
     /** Reads the token from a file, which keeps it out of command lines. */
     public static Credentials read(Path authority, Path tokenFile) {
         try {
-            String token = Files.readString(tokenFile).strip();
+            String token = TextFile.read(tokenFile).strip();
             if (!TOKEN.matcher(token).matches()) {
                 throw new IllegalArgumentException(
                         tokenFile + " doesn't hold a token, which is one word with nothing else in the file");
@@ -46,7 +47,7 @@ public record Credentials(Path authority, String token) {
 
     /** Trusts the certificates in a PEM file, and no others. */
     public static TrustManagerFactory trusting(Path authority) {
-        try (InputStream in = Files.newInputStream(authority)) {
+        try (InputStream in = new ByteArrayInputStream(TextFile.read(authority).getBytes(StandardCharsets.UTF_8))) {
             KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
             trusted.load(null, null);
             for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(in)) {
@@ -56,7 +57,8 @@ public record Credentials(Path authority, String token) {
             trust.init(trusted);
             return trust;
         } catch (IOException | GeneralSecurityException e) {
-            throw new IllegalArgumentException("can't read a certificate from " + authority + ": " + e, e);
+            throw new IllegalArgumentException(
+                    Secrets.hiddenIn("can't read a certificate from " + authority + ": " + e));
         }
     }
 

@@ -23,7 +23,7 @@ class CredentialsTest {
         assertRefusedInSecret(() -> Credentials.read(folder, file));
         assertRefusedInSecret(() -> new Credentials(folder, form.formatted(SECRET)).checkedToken());
 
-        Files.writeString(file, SECRET + "\r\n");
+        Files.writeString(file, "\uFEFF" + SECRET + "\r\n");
         assertThat(Credentials.read(folder, file).checkedToken()).isEqualTo(SECRET);
     }
 

@@ -3,6 +3,7 @@ package io.cleave.cli.terminal;
 import io.cleave.common.Credentials;
 import io.cleave.core.ring.Address;
 import io.cleave.server.admin.api.AdminClient;
+import io.cleave.server.admin.api.AdminException;
 import io.cleave.server.admin.api.Json;
 import io.cleave.server.config.Durations;
 import java.io.Console;
@@ -108,7 +109,9 @@ public final class Terminal {
     public <T> void show(T value, Function<T, String> forPeople) {
         PrintWriter out = spec.commandLine().getOut();
         out.println(format == Format.JSON ? Json.write(value) : printable(forPeople.apply(value)));
-        out.flush();
+        if (out.checkError() || System.out.checkError()) {
+            throw AdminException.invalid("can't write the answer; any change that was asked for has been made");
+        }
     }
 
     /** Whether a person is watching, so that the screen may be redrawn. */

@@ -17,7 +17,7 @@ public record Address(String host, int port, long disk) {
     public static Address parse(String hostAndPort) {
         int colon = hostAndPort.lastIndexOf(':');
         String port = hostAndPort.substring(colon + 1);
-        if (colon < 1 || !port.matches("\\d{1,5}") || Integer.parseInt(port) > 0xffff) {
+        if (colon < 1 || hostAndPort.contains("/") || !port.matches("\\d{1,5}") || Integer.parseInt(port) > 0xffff) {
             throw new IllegalArgumentException("'" + hostAndPort + "' is not HOST:PORT");
         }
         return new Address(hostAndPort.substring(0, colon), Integer.parseInt(port));

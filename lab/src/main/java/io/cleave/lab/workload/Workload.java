@@ -1,7 +1,7 @@
 package io.cleave.lab.workload;
 
+import io.cleave.common.TextFile;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -139,7 +139,7 @@ public record Workload(
 
     public static Workload read(Path file) {
         try {
-            return parse(Files.readString(file));
+            return parse(TextFile.read(file));
         } catch (IOException e) {
             throw new WorkloadException("can't read " + file + ": " + e);
         }

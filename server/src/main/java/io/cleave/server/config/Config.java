@@ -1,5 +1,6 @@
 package io.cleave.server.config;
 
+import io.cleave.common.TextFile;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.EngineKind;
 import io.cleave.core.table.Incarnation;
@@ -8,8 +9,7 @@ import io.cleave.core.table.Retention;
 import io.cleave.server.security.Keys;
 import io.cleave.server.util.ConfigException;
 import java.io.IOException;
-import java.io.Reader;
-import java.nio.file.Files;
+import java.io.StringReader;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,10 @@ public final class Config {
     /** A node's work at each change of the table grows with its partitions. With more, a few nodes fail over too slowly. */
     private static final int MOST_INITIAL_PARTITIONS = 16_384;
 
+    private static final Pattern COMMENT = Pattern.compile("^#|\\s(#|;|//)");
+    private static final Pattern QUOTED = Pattern.compile("^[\"'\\p{Pi}]");
+    private static final Pattern INVISIBLE = Pattern.compile("[\\p{Cf}\\p{Z}&&[^ ]]");
+
     private final Map<Setting, String> given = new EnumMap<>(Setting.class);
     private @Nullable Keys keys;
 
@@ -37,6 +42,7 @@ public final class Config {
     public Config(Map<String, String> values) {
         values.forEach((key, value) -> given.put(settingNamed(key), value.strip()));
         for (Setting setting : given.keySet()) {
+            checkIsBare(setting);
             switch (setting.kind()) {
                 case NUMBER -> number(setting);
                 case FLAG -> flag(setting);
@@ -57,8 +63,12 @@ public final class Config {
 
     public static Config read(Path file) {
         Properties properties = new Properties();
-        try (Reader reader = Files.newBufferedReader(file)) {
-            properties.load(reader);
+        try {
+            String text = TextFile.read(file);
+            if (text.contains("-----BEGIN ")) {
+                throw new ConfigException(file + " holds a key or a certificate, and no configuration");
+            }
+            properties.load(new StringReader(text));
         } catch (IOException | IllegalArgumentException e) {
             throw new ConfigException("can't read " + file + ": " + e);
         }
@@ -215,6 +225,19 @@ public final class Config {
             return parser.apply(text);
         } catch (IllegalArgumentException e) {
             throw wrong(setting);
+        }
+    }
+
+    /** Java would take each of these slips for a part of the value, which then names another zone or folder. */
+    private void checkIsBare(Setting setting) {
+        refuse(setting, COMMENT, "a comment needs a line of its own");
+        refuse(setting, QUOTED, "leave the quotation marks out");
+        refuse(setting, INVISIBLE, "it has an invisible character or an unusual space, so type it again");
+    }
+
+    private void refuse(Setting setting, Pattern slip, String remedy) {
+        if (slip.matcher(text(setting)).find()) {
+            throw new ConfigException("%s can't be '%s': %s".formatted(setting.key(), text(setting), remedy));
         }
     }
 

@@ -1,6 +1,7 @@
 package io.cleave.server.security;
 
 import io.cleave.common.Credentials;
+import io.cleave.common.TextFile;
 import io.cleave.core.access.Right;
 import io.cleave.core.ring.Address;
 import io.cleave.server.util.ConfigException;
@@ -84,13 +85,13 @@ public record KeyFolder(Path path) {
         }
         Path folder = forGateway ? gatewayFolder(host) : serverFolder(host);
         try {
-            Authority authority = Authority.parse(Files.readString(path.resolve(AUTHORITY_KEY)));
+            Authority authority = Authority.parse(TextFile.read(path.resolve(AUTHORITY_KEY)));
             List<String> names =
                     host.equals("127.0.0.1") || host.equals("::1") ? List.of(host, "localhost") : List.of(host);
             write(
                     folder.resolve(Keys.IDENTITY),
                     forGateway ? authority.issueForGateway(names) : authority.issue(names));
-            write(folder.resolve(Keys.AUTHORITY), Files.readString(authority()));
+            write(folder.resolve(Keys.AUTHORITY), TextFile.read(authority()));
         } catch (IOException | GeneralSecurityException e) {
             throw new ConfigException("can't make a certificate with the authority in " + path + ": " + e);
         }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The files that a token's holder gets: the secret alone, and for a client also as settings for Java and for kcat. */
@@ -72,10 +73,18 @@ public record TokenFiles(Path folder, String name) {
         KeyFolder.write(token(), secret + "\n");
         if (right == Right.CLIENT) {
             Path trusted = authority.toAbsolutePath();
-            KeyFolder.write(folder.resolve(name + ".properties"), FOR_JAVA.formatted(trusted, name, secret));
+            KeyFolder.write(folder.resolve(name + ".properties"), FOR_JAVA.formatted(escaped(trusted), name, secret));
             KeyFolder.write(folder.resolve(name + ".kcat"), FOR_KCAT.formatted(trusted, name, secret));
         }
         return secret;
+    }
+
+    /** Kafka's tools read their settings as Latin-1, and other programs as UTF-8. */
+    private static String escaped(Path path) {
+        return path.toString()
+                .chars()
+                .mapToObj(unit -> unit > '~' || unit == '\\' ? "\\u%04x".formatted(unit) : Character.toString(unit))
+                .collect(Collectors.joining());
     }
 
     public void delete() {

@@ -1,12 +1,12 @@
 package io.cleave.server.security;
 
 import io.cleave.common.Secrets;
+import io.cleave.common.TextFile;
 import io.cleave.core.access.Right;
 import io.cleave.core.access.Token;
 import io.cleave.server.util.ConfigException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -39,7 +39,7 @@ public record Tokens(List<Token> holders) {
 
     static String textOf(Path file) {
         try {
-            return Files.readString(file);
+            return TextFile.read(file);
         } catch (IOException e) {
             throw new ConfigException("can't read " + file + ": " + e);
         }
@@ -47,8 +47,8 @@ public record Tokens(List<Token> holders) {
 
     /** @param file where the text is from, for complaints */
     static Tokens of(String text, Path file) {
-        List<String> lines = text.lines().toList();
-        if (lines.isEmpty() || !lines.get(0).equals(HEADING)) {
+        List<String> lines = text.strip().lines().toList();
+        if (lines.isEmpty() || !lines.get(0).strip().equals(HEADING)) {
             throw new ConfigException(
                     "%s doesn't begin with '%s', the only format that this version reads".formatted(file, HEADING));
         }

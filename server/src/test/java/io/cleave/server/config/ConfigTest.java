@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cleave.server.security.Tokens;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +28,27 @@ class ConfigTest {
     void aSettingThatCannotWorkIsRefusedWhenItIsRead(String line, @TempDir Path folder) throws IOException {
         Path file = Files.writeString(folder.resolve("cleave.properties"), line);
         assertThatThrownBy(() -> Config.read(file)).hasMessageStartingWith(line.replace("=", " can't be '"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a  # added in May", "a\t; old", "#a", "\"a\"", "'a'", "a\u00a0", "\u200ba"})
+    void aSlipDoesNotNameAnotherZoneOrFolder(String value, @TempDir Path folder) throws IOException {
+        for (String key : List.of("node.zone", "node.machine", "data.dir", "store.root")) {
+            Path file = Files.writeString(folder.resolve("cleave.properties"), key + "=" + value);
+
+            assertThatThrownBy(() -> Config.read(file)).hasMessageStartingWith(key + " can't be '");
+        }
+    }
+
+    @Test
+    void aFileIsReadAsEditorsSaveItOrTheCauseIsNamed(@TempDir Path folder) throws IOException {
+        Path file = Files.writeString(folder.resolve("cleave.properties"), "\uFEFF# Jörg's\r\nnode.zone=a \r\n");
+        assertThat(Config.read(file).given()).isEqualTo(Map.of(Setting.NODE_ZONE, "a"));
+
+        Files.writeString(file, "# Jörg's", StandardCharsets.ISO_8859_1);
+        assertThatThrownBy(() -> Config.read(file)).hasMessageContaining("save it as UTF-8");
+        Files.writeString(file, "-----BEGIN PRIVATE KEY-----\nsecret\n");
+        assertThatThrownBy(() -> Config.read(file)).hasMessageEndingWith("and no configuration");
     }
 
     @Test

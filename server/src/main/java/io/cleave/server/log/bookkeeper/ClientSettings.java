@@ -1,12 +1,13 @@
 package io.cleave.server.log.bookkeeper;
 
+import io.cleave.common.TextFile;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
 import io.cleave.server.security.Keys;
 import io.cleave.server.util.ConfigException;
 import java.io.IOException;
 import java.io.Reader;
-import java.nio.file.Files;
+import java.io.StringReader;
 import java.nio.file.Path;
 import java.util.Properties;
 import org.apache.bookkeeper.conf.ClientConfiguration;
@@ -67,7 +68,7 @@ final class ClientSettings {
         Properties overrides = new Properties();
         String file = config.text(Setting.BOOKKEEPER_CLIENT_FILE);
         if (!file.isEmpty()) {
-            try (Reader reader = Files.newBufferedReader(Path.of(file))) {
+            try (Reader reader = new StringReader(TextFile.read(Path.of(file)))) {
                 overrides.load(reader);
             } catch (IOException | IllegalArgumentException e) {
                 throw new ConfigException("can't read " + Setting.BOOKKEEPER_CLIENT_FILE.key() + " " + file + ": " + e);
