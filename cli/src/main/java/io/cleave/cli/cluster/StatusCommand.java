@@ -58,6 +58,7 @@ public final class StatusCommand implements Callable<Integer> {
 
     private static String zones(List<NodeView> live) {
         long zones = live.stream()
+                .filter(node -> !node.draining())
                 .map(NodeView::zone)
                 .filter(zone -> !zone.isEmpty())
                 .distinct()

@@ -21,7 +21,7 @@ final class ZoneDiagnosis {
         Map<String, List<NodeView>> byZone =
                 nodes.stream().collect(Collectors.groupingBy(NodeView::zone, TreeMap::new, Collectors.toList()));
         List<NodeView> inNone = Objects.requireNonNullElse(byZone.remove(""), List.of());
-        if (byZone.size() < Zones.TO_SPARE_ONE) {
+        if (byZone.isEmpty()) {
             return List.of();
         }
         List<String> problems = new ArrayList<>();
@@ -30,17 +30,22 @@ final class ZoneDiagnosis {
                 inNone.stream().map(NodeView::id).toList(),
                 "no node.zone, so copies may share a zone unnoticed",
                 problems);
+        if (byZone.size() < Zones.TO_SPARE_ONE) {
+            return problems;
+        }
         HealthDiagnosis.name(
                 "store member",
                 membersIn("", store),
                 "no node.zone, so a majority may share a zone unnoticed",
                 problems);
-        byZone.forEach((zone, there) -> {
-            if (2 * membersIn(zone, store).size() > store.size()) {
-                problems.add(
+        store.stream()
+                .flatMap(member -> member.zone().stream())
+                .filter(zone -> !zone.isEmpty() && 2 * membersIn(zone, store).size() >= store.size())
+                .distinct()
+                .forEach(zone -> problems.add(
                         "zone %s has store members %s, so the store would have no quorum without it; move one to another zone"
-                                .formatted(zone, membersIn(zone, store)));
-            }
+                                .formatted(zone, membersIn(zone, store))));
+        byZone.forEach((zone, there) -> {
             if (2 * there.size() > nodes.size()) {
                 problems.add(
                         "zone %s has %d of the %d nodes, and a failover can need half of them; add nodes in the other zones"
