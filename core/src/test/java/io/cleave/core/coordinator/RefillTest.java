@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.protocol.Control;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.table.Child;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Partition;
+import io.cleave.core.table.Phase;
+import io.cleave.core.table.Split;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -45,6 +48,26 @@ class RefillTest {
     @Test
     void busyMachinesAreFilledMoreSlowlyButFilled() {
         assertThat(msToFillANewNode(95)).isGreaterThan(msToFillANewNode(20) + 2000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWideSplitsChildrenStayUntilANodeComes(boolean leaseMoves) {
+        ScriptedCluster stage = cluster(4, 8);
+        stage.run(20_000);
+        Split split =
+                stage.granted(ScriptedCluster.divide(stage.ownedBy(0).get(0).id(), 16, ScriptedCluster.PLAIN));
+        stage.await(split, Phase.DONE);
+        if (leaseMoves) {
+            stage.replaceCoordinator();
+        }
+        stage.run(60_000);
+        assertThat(stage.table.partitions())
+                .map(Partition::id)
+                .containsAll(split.children().stream().map(Child::partition).toList());
+
+        stage.nodes.add(new ScriptedCluster.Actor(4));
+        stage.runUntil(() -> stage.ownedBy(4).size() == 4);
     }
 
     private static long msToFillANewNode(int busyPercent) {

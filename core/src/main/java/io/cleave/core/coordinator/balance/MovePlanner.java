@@ -38,12 +38,19 @@ final class MovePlanner {
     private final TableIndex index;
     private final Placement placement;
     private final PartitionLoads loads;
+    private final Predicate<Partition> mayMove;
     private final Set<Incarnation> busy = new HashSet<>();
     private final Map<Long, Incarnation> placedByHand = new HashMap<>();
     private final Map<Integer, HashRanges> formerRanges = new HashMap<>();
 
     /** @param nodes those that can give and take */
-    MovePlanner(List<Member> nodes, Evenness evenness, TableIndex index, Placement placement, PartitionLoads loads) {
+    MovePlanner(
+            List<Member> nodes,
+            Evenness evenness,
+            TableIndex index,
+            Placement placement,
+            PartitionLoads loads,
+            Predicate<Partition> mayMove) {
         lightestFirst = nodes.stream()
                 .sorted(Comparator.<Member>comparingDouble(evenness::loadOf)
                         .thenComparingInt(node -> count(node, index)))
@@ -52,6 +59,7 @@ final class MovePlanner {
         this.index = index;
         this.placement = placement;
         this.loads = loads;
+        this.mayMove = mayMove;
         for (Split split : index.table().splits()) {
             for (Child child : split.moving()) {
                 if (split.phase().isOpen()) {
@@ -80,11 +88,10 @@ final class MovePlanner {
         busy.addAll(List.of(move.partition().owner(), move.to().incarnation()));
     }
 
-    Optional<Move> relieve(Member from, Predicate<Member> mayTake, Predicate<Partition> mayMove) {
+    Optional<Move> relieve(Member from, Predicate<Member> mayTake) {
         return best(free().filter(to -> mayTake.test(to) && placement.hasRoom(to, 0))
                 .limit(DESTINATIONS_TRIED)
-                .flatMap(to -> reliefs(from, to))
-                .filter(relief -> mayMove.test(relief.move().partition())));
+                .flatMap(to -> reliefs(from, to)));
     }
 
     /**
@@ -136,6 +143,7 @@ final class MovePlanner {
     private Stream<Move> possible(Member from, Member to) {
         return index.ownedBy(from.incarnation()).stream()
                 .filter(partition -> index.isFree(partition)
+                        && mayMove.test(partition)
                         && !partition.owner().equals(placedByHand.get(partition.id()))
                         && placement.hasRoom(to, loads.heapBytesOf(partition)))
                 .map(partition -> new Move(partition, to));

@@ -61,7 +61,7 @@ final class OverloadedNodes {
     /** @param settled whether every partition has reached the node that is to have it */
     void look(List<Member> nodes, Evenness evenness, boolean settled) {
         lookedAt = time.now();
-        placedAt.values().removeIf(at -> time.since(at) >= LASTING_MS);
+        placedAt.values().removeIf(at -> !isRecent(time.since(at)));
         boolean inUpheaval = time.now() >= upheavalFrom && time.now() < upheavalUntil;
         Map<Incarnation, Long> earlier = Map.copyOf(overloadedSince);
         Set<Incarnation> begun = Set.copyOf(due);
@@ -104,6 +104,10 @@ final class OverloadedNodes {
 
     boolean isDue(Member member) {
         return due.contains(member.incarnation());
+    }
+
+    static boolean isRecent(long ageMs) {
+        return ageMs < LASTING_MS;
     }
 
     void placed(HashRange range) {

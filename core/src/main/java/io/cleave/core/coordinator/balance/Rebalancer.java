@@ -69,6 +69,7 @@ public final class Rebalancer {
     private long lookedAt;
     private long filledAt;
     private boolean due;
+    private boolean hasInherited;
     private boolean machinesAreBusy;
     private boolean newcomerWaits;
 
@@ -130,23 +131,40 @@ public final class Rebalancer {
         for (Change change : commit.changes()) {
             if (change instanceof Change.PutMember put
                     && index.ownedBy(Incarnation.NONE).isEmpty()) {
+                hasInherited = true;
                 if (put.member().live() && !put.member().draining()) {
                     overloaded.nodeArrived(fillAfterMs);
                 } else {
                     overloaded.nodeDeparted();
                 }
             } else if (change instanceof Change.PutSplit put && put.split().kind() != Split.Kind.REBALANCE) {
-                put.split()
-                        .children()
-                        .forEach(child -> overloaded.placed(
-                                index.table().partitionOf(child.range().first()).range()));
+                leaveInPlace(put.split(), index.table());
             }
         }
+    }
+
+    /** So that a new lease holder doesn't undo what was done just before its term. */
+    private void inherit(Table table, long wallMillis) {
+        hasInherited = true;
+        table.splits().stream()
+                .filter(split -> split.kind() != Split.Kind.REBALANCE
+                        && OverloadedNodes.isRecent(
+                                wallMillis - split.timeline().endedAtMs()))
+                .forEach(split -> leaveInPlace(split, table));
+    }
+
+    private void leaveInPlace(Split split, Table table) {
+        split.children()
+                .forEach(child -> overloaded.placed(
+                        table.partitionOf(child.range().first()).range()));
     }
 
     public void move(CommitDraft draft, TableIndex index) {
         Table table = index.table();
 
+        if (!hasInherited) {
+            inherit(table, draft.wallMillis());
+        }
         long open = index.openSplits().stream()
                 .filter(split -> split.kind() == Split.Kind.REBALANCE)
                 .count();
@@ -189,8 +207,8 @@ public final class Rebalancer {
         List<Member> fit = index.table().members().stream()
                 .filter(node -> failureDetector.isFit(node.incarnation()) && !failureDetector.isRetiring(node))
                 .toList();
-        MovePlanner planner =
-                new MovePlanner(fit, evenness, index, new Placement(index, failureDetector, loads), loads);
+        MovePlanner planner = new MovePlanner(
+                fit, evenness, index, new Placement(index, failureDetector, loads), loads, overloaded::mayMove);
         List<Move> moves = new ArrayList<>();
         for (Member to :
                 planner.free().filter(node -> wantsFilling(node, index)).toList()) {
@@ -219,7 +237,7 @@ public final class Rebalancer {
     }
 
     private Optional<Move> relieve(Member from, MovePlanner planner, Table table) {
-        Optional<Move> move = planner.relieve(from, to -> mayTake(to.incarnation(), table), overloaded::mayMove);
+        Optional<Move> move = planner.relieve(from, to -> mayTake(to.incarnation(), table));
         if (move.isPresent()) {
             planner.take(move.get());
             overloaded.placed(move.get().partition().range());
