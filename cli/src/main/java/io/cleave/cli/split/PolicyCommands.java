@@ -73,11 +73,11 @@ public final class PolicyCommands {
         }
         String merging = policy.mergeBelow() == 0
                 ? "never"
-                : "neighbours below %s appends/s for %d s"
+                : "neighbours below a load of %s for %d s"
                         .formatted(Columns.grouped(policy.mergeBelow()), policy.cooldownMs() / 1000);
         return """
                 The policy is on, with at most %d changes at once.
-                  splits  partitions above %s appends/s for %d s
+                  splits  partitions above a load of %s for %d s
                   merges  %s""".formatted(policy.atOnce(), Columns.grouped(policy.splitAbove()), policy.windowMs() / 1000, merging);
     }
 

@@ -16,6 +16,7 @@ final class LoadMapper {
         return ControlProto.PartitionLoad.newBuilder()
                 .setPartition(partition.partition())
                 .setTopics(partition.topics())
+                .setGroups(partition.groups())
                 .setHeapBytes(partition.heapBytes())
                 .setAppendsPerSecond(partition.load().appends())
                 .setBytesPerSecond(partition.load().bytesIn())
@@ -29,6 +30,7 @@ final class LoadMapper {
         return new Control.PartitionLoad(
                 proto.getPartition(),
                 proto.getTopics(),
+                proto.getGroups(),
                 proto.getHeapBytes(),
                 proto.hasLoad()
                         ? fromProto(proto.getLoad())

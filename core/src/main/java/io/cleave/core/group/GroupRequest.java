@@ -22,6 +22,29 @@ public sealed interface GroupRequest<R> {
     /** A join or a sync may be answered by a later call to the coordinator. */
     void serve(GroupCoordinator coordinator, Consumer<R> answer);
 
+    /** Only clients' work counts as load. */
+    default boolean isLoad() {
+        return true;
+    }
+
+    /** The node's own look at all of a group's offsets. */
+    record WatchOffsets(String groupId) implements GroupRequest<Fetched> {
+        @Override
+        public Fetched failure(GroupError error) {
+            return new Fetched(error, Map.of());
+        }
+
+        @Override
+        public void serve(GroupCoordinator coordinator, Consumer<Fetched> answer) {
+            new FetchOffsets(groupId, null).serve(coordinator, answer);
+        }
+
+        @Override
+        public boolean isLoad() {
+            return false;
+        }
+    }
+
     /** Who a request claims to come from. */
     record Sender(String memberId, String instanceId, int generation) {
         /** A tool, or a consumer that assigns its own partitions. */

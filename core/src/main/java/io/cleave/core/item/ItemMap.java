@@ -250,7 +250,11 @@ public final class ItemMap {
         return sumOver(range, ItemPage::tombstones);
     }
 
-    /** Their part of {@link #heapBytes()}. */
+    public long groupCount(HashRange range) {
+        return sumOver(range, ItemPage::groups);
+    }
+
+    /** The tombstones' part of {@link #heapBytes()}. */
     public long tombstoneBytes() {
         return tombstoneBytes;
     }

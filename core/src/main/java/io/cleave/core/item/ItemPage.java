@@ -1,5 +1,6 @@
 package io.cleave.core.item;
 
+import io.cleave.core.group.Group;
 import io.cleave.core.ring.RingItem;
 import io.cleave.core.topic.Topic;
 import java.util.Arrays;
@@ -20,6 +21,7 @@ final class ItemPage {
 
     long heapBytes;
 
+    int groups;
     int tombstones;
     long tombstoneBytes;
 
@@ -53,8 +55,10 @@ final class ItemPage {
             shift(slot, slot + 1);
             sizes[slot] = 0;
             tombstones += countIn(topic);
+            groups += groupsIn(topic);
         } else if (!topic.equals(topics[slot])) {
             tombstones += countIn(topic) - countIn(topics[slot]);
+            groups += groupsIn(topic) - groupsIn(topics[slot]);
         }
         int bytes = topic.heapBytes();
         heapBytes += bytes - sizes[slot];
@@ -92,6 +96,7 @@ final class ItemPage {
     void remove(int slot) {
         heapBytes -= sizes[slot];
         tombstones -= countIn(topics[slot]);
+        groups -= groupsIn(topics[slot]);
         tombstoneBytes -= tombstoneBytesAt(slot);
         shift(slot + 1, slot);
         topics[size] = null;
@@ -116,6 +121,17 @@ final class ItemPage {
                 : IntStream.range(from, to).mapToLong(this::tombstoneBytesAt).sum();
     }
 
+    /** Among the same slots. */
+    int groups(int from, int to) {
+        return to - from == size || groups == 0
+                ? groups
+                : Arrays.stream(topics, from, to).mapToInt(ItemPage::groupsIn).sum();
+    }
+
+    private static int groupsIn(RingItem item) {
+        return item instanceof Group && !item.isDeleted() ? 1 : 0;
+    }
+
     private int tombstoneBytesAt(int slot) {
         return topics[slot].isDeleted() ? sizes[slot] : 0;
     }
@@ -134,6 +150,8 @@ final class ItemPage {
         heapBytes -= upper.heapBytes;
         upper.tombstones = tombstones(slot, size);
         upper.tombstoneBytes = tombstoneBytes(slot, size);
+        upper.groups = groups(slot, size);
+        groups -= upper.groups;
         tombstones -= upper.tombstones;
         tombstoneBytes -= upper.tombstoneBytes;
         copyFrom(this, 0, slot);

@@ -65,10 +65,11 @@ public sealed interface Control extends Message {
     }
 
     /**
+     * @param topics with its groups, since a split must copy both
      * @param heapBytes about how much memory its topics take
      * @param busiest its busiest topic or group in the last second, with an empty name if it was idle
      */
-    record PartitionLoad(long partition, long topics, long heapBytes, Load load, NamedLoad busiest) {}
+    record PartitionLoad(long partition, long topics, long groups, long heapBytes, Load load, NamedLoad busiest) {}
 
     record Adoption(long partition, long epoch, long pauseMicros) {}
 

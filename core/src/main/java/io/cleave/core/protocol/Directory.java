@@ -166,8 +166,9 @@ public sealed interface Directory extends Message {
     /** Asks an owner where topics end, to measure consumer groups' lag. The asker does without an answer that doesn't come. */
     record ReadEnds(long id, List<PartitionRef> partitions) implements Directory {}
 
-    /** @param offsets in the order asked: 0 if there is no such topic, and {@link #NOT_OWNER} if it is elsewhere */
+    /** @param offsets in the order asked. Builds up to af9bb1b give 0 in place of {@link #NO_SUCH_TOPIC}. */
     record Ends(long id, List<Long> offsets) implements Directory {
         public static final long NOT_OWNER = -1;
+        public static final long NO_SUCH_TOPIC = -2;
     }
 }

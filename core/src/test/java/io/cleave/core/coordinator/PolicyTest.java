@@ -59,7 +59,7 @@ class PolicyTest {
         heatOfRange.put(3, 1100.0);
         run(8);
         assertThat(started()).isEmpty();
-        assertThat(reasons()).contains("partition 3 has 1,100 appends/s, but has been hot for only");
+        assertThat(reasons()).contains("partition 3 has a load of 1,100, but has been hot for only");
         run(4);
         assertThat(started()).hasSize(1);
     }

@@ -377,6 +377,7 @@ final class ScriptedCluster implements Clock {
                         .map(partition -> new PartitionLoad(
                                 partition.id(),
                                 TOPICS * growth.getOrDefault(partition.id(), 1L),
+                                0,
                                 PARTITION_BYTES * growth.getOrDefault(partition.id(), 1L),
                                 Load.ofAppends(heatOf.applyAsDouble(partition))
                                         .plus(new Load(0, 0, bytesInEach, 0, 0, 0)),

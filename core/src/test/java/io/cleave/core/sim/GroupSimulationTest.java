@@ -162,6 +162,26 @@ class GroupSimulationTest {
         });
     }
 
+    @Test
+    void watchingAGroupIsNoLoad() {
+        Scenario.idle(s -> {
+            assertThat(loadOfRepeating(s, new GroupRequest.WatchOffsets("watched")))
+                    .isZero();
+            assertThat(loadOfRepeating(s, new GroupRequest.FetchOffsets("watched", null)))
+                    .isPositive();
+        });
+    }
+
+    private static double loadOfRepeating(Scenario s, GroupRequest<?> request) {
+        for (int i = 0; i < 30; i++) {
+            ask(s, request);
+            s.world.runFor(SECOND / 10);
+        }
+        return s.cluster.leader().overview().loads().values().stream()
+                .mapToDouble(partition -> partition.load().total())
+                .sum();
+    }
+
     /** Commits until the group is full, and returns how many offsets it took. */
     private static int fill(Scenario s, String group) {
         int stored = 0;

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import org.openqa.selenium.By;
 import org.openqa.selenium.OutputType;
+import org.openqa.selenium.Rectangle;
 import org.openqa.selenium.WebDriverException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -80,6 +81,24 @@ final class Browser implements AutoCloseable {
             target.click();
             assertThat(run("return window.hit")).as(selector + " was hit").isEqualTo("true");
         });
+    }
+
+    /** The second click comes at the same place, once the page has reacted to the first. */
+    void doubleClick(String selector, Runnable awaitReaction) {
+        retry(() -> driver.executeScript("arguments[0].scrollIntoView({block: 'center'})", find(selector)));
+        Rectangle box = find(selector).getRect();
+        int y = box.y + box.height / 2 - (int) Double.parseDouble(run("return scrollY"));
+        press(box.x + box.width / 2, y, 1);
+        awaitReaction.run();
+        press(box.x + box.width / 2, y, 2);
+    }
+
+    private void press(int x, int y, int clickCount) {
+        for (String type : List.of("mousePressed", "mouseReleased")) {
+            driver.executeCdpCommand(
+                    "Input.dispatchMouseEvent",
+                    Map.of("type", type, "x", x, "y", y, "button", "left", "clickCount", clickCount));
+        }
     }
 
     void type(String selector, String text) {

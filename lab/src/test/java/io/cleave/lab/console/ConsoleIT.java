@@ -109,7 +109,7 @@ class ConsoleIT {
         browser.click("[data-action=policy]");
         browser.type("#rules [name=below]", "0");
         browser.type("#rules [name=above]", "900000\n");
-        browser.awaitText("#policy", "Splits above 900,000", "never merges");
+        browser.awaitText("#policy", "Splits above a load of 900,000", "never merges");
         browser.click("[data-action=policy]");
         browser.click("#rules [name=off]");
         browser.awaitText("#policy", "Off");

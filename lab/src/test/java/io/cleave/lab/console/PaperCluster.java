@@ -81,6 +81,7 @@ final class PaperCluster implements Candidate, Clock, LogEnds {
                     return new PartitionLoad(
                             id,
                             id == HOT ? 50_000 : 476,
+                            0,
                             600L * (id == HOT ? 50_000 : 476),
                             new Load(rate, rate, 200 * rate, 0, 0, 0),
                             new NamedLoad("topic-" + id, Load.ofAppends(rate / 11)));

@@ -67,7 +67,11 @@ public final class Routes implements HttpService {
         json("POST /v1/tokens/{id}/limit", tokens::limit);
         json("POST /v1/tokens/{id}/revoke", call -> tokens.revoke(Orders.withoutOptions(call)));
         json("GET /v1/locate", call -> views().locate(call.parameter("topic").orElse("")));
-        json("GET /v1/topics", new TopicPages(candidate)::page);
+        TopicPages topics = new TopicPages(candidate);
+        json("GET /v1/topics", topics::page);
+        json(
+                "GET /v1/holders",
+                call -> views().holding(topics.find(call.parameter("topic").orElse(""))));
         json("GET /v1/groups", this::groups);
         json("GET /v1/history", new History(candidate)::newest);
         json("GET /v1/splits", call -> views().splits());

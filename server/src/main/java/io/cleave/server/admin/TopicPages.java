@@ -4,6 +4,7 @@ import io.cleave.core.listing.ListPage;
 import io.cleave.core.listing.ListQuery;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.TopicNames;
+import io.cleave.core.topic.TopicInfo;
 import io.cleave.server.admin.api.AdminException;
 import io.cleave.server.admin.api.TopicListView;
 import io.cleave.server.admin.http.HttpCall;
@@ -17,16 +18,30 @@ final class TopicPages {
     }
 
     TopicListView page(HttpCall call) {
-        ListQuery query = queryOf(call);
+        ListPage page = ask(queryOf(call));
+        return new TopicListView(
+                page.names(),
+                page.next().isPresent() ? HashRange.format(page.next().getAsLong()) : "");
+    }
+
+    TopicInfo find(String name) {
+        if (!TopicNames.isLegal(name)) {
+            throw AdminException.invalid(TopicNames.RULE);
+        }
+        return ask(ListQuery.page(name, TopicNames.hash(name), 1)).topics().stream()
+                .filter(topic -> topic.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> AdminException.unknown("there is no topic " + name));
+    }
+
+    private ListPage ask(ListQuery query) {
         ListPage page = candidate.listTopics(query).join();
         if (page.isStuckAt(query.from())) {
             throw AdminException.unavailable(
                     "no owner answers for the topics at hash %s; 'cleave status' says why. Ask again with the same cursor"
                             .formatted(HashRange.format(query.from())));
         }
-        return new TopicListView(
-                page.names(),
-                page.next().isPresent() ? HashRange.format(page.next().getAsLong()) : "");
+        return page;
     }
 
     private static ListQuery queryOf(HttpCall call) {

@@ -16,6 +16,7 @@ import io.cleave.core.table.Partition;
 import io.cleave.core.table.Policy;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
+import io.cleave.core.topic.TopicInfo;
 import io.cleave.core.topic.TopicMemory;
 import io.cleave.server.admin.api.AdminException;
 import io.cleave.server.admin.api.ClusterLoadView;
@@ -38,11 +39,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Turns the lease holder's overview into the API's records, on the callers' threads. The costly ones are made once. */
 final class Views {
-    private static final PartitionLoad UNMEASURED = new PartitionLoad(0, 0, 0, Load.NONE, NamedLoad.NONE);
+    private static final PartitionLoad UNMEASURED = new PartitionLoad(0, 0, 0, 0, Load.NONE, NamedLoad.NONE);
     private static final Overview.NodeReport UNHEARD =
             new Overview.NodeReport(-1, false, 0, 0, 0, new TopicMemory(0), Control.Storage.UNKNOWN);
 
@@ -179,6 +181,14 @@ final class Views {
         return new LocationView(topic, HashRange.format(hash), table.ringVersion(), partition(partition), kafka);
     }
 
+    List<PartitionView> holding(TopicInfo topic) {
+        return IntStream.range(0, topic.partitions())
+                .mapToObj(index -> table.partitionOf(topic.partition(index).hash()))
+                .distinct()
+                .map(this::partition)
+                .toList();
+    }
+
     List<SplitView> splits() {
         return table.splits().stream()
                 .sorted(Comparator.comparingLong(Split::id))
@@ -203,7 +213,8 @@ final class Views {
                         child.moves(),
                         (child.moves() ? child.destination() : split.source()).node(),
                         child.topics(),
-                        child.copied(),
+                        // Tombstones are copied too, and so are topics that came after the plan.
+                        Math.min(child.copied(), child.topics()),
                         child.load(),
                         LoadView.of(
                                 plan.loads().isEmpty()
@@ -278,7 +289,7 @@ final class Views {
                 partition.owner().node(),
                 partition.epoch(),
                 state(partition),
-                load.topics(),
+                load.topics() - load.groups(),
                 load.load().appends(),
                 load.load().bytesIn(),
                 LoadView.of(load.load()),

@@ -86,6 +86,6 @@ final class EndOffsets {
         if (topic.view() != null) {
             return topic.view().end();
         }
-        return topic.outcome() == Outcome.NO_SUCH_TOPIC ? 0 : Directory.Ends.NOT_OWNER;
+        return topic.outcome() == Outcome.NO_SUCH_TOPIC ? Directory.Ends.NO_SUCH_TOPIC : Directory.Ends.NOT_OWNER;
     }
 }

@@ -143,7 +143,7 @@ final class GroupLagMonitor {
     private Map<String, Map<PartitionRef, Long>> committedOffsets(List<String> ids) {
         Map<String, CompletableFuture<GroupResponse.Fetched>> answers = new HashMap<>();
         for (String id : ids) {
-            answers.put(id, ask(answer -> groups.coordinate(new GroupRequest.FetchOffsets(id, null), answer)));
+            answers.put(id, ask(answer -> groups.coordinate(new GroupRequest.WatchOffsets(id), answer)));
         }
         Map<String, Map<PartitionRef, Long>> committed = new HashMap<>();
         answers.forEach((id, answer) -> {
@@ -174,7 +174,7 @@ final class GroupLagMonitor {
         for (Map.Entry<String, Map<PartitionRef, Long>> group : committed.entrySet()) {
             for (Map.Entry<PartitionRef, Long> offset : group.getValue().entrySet()) {
                 long end = ends.getOrDefault(offset.getKey(), Long.MAX_VALUE);
-                if (offset.getValue() > end) {
+                if (end != Directory.Ends.NO_SUCH_TOPIC && offset.getValue() > end) {
                     count++;
                     warnOfCommit(group.getKey(), offset.getKey(), offset.getValue(), end);
                 }

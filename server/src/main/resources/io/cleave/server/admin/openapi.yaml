@@ -231,6 +231,16 @@ paths:
           description: It is committed, and every live node has it, except those in nodes_behind.
           content: {application/json: {schema: {$ref: "#/components/schemas/TokenChangeView"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/holders:
+    get:
+      summary: The partitions that hold a topic's own partitions. It is 404 if there is no such topic
+      parameters:
+        - {name: topic, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: Each once.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/PartitionView"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/locate:
     get:
       summary: Where a topic's name falls on the ring
@@ -682,7 +692,7 @@ components:
         at: {type: array, items: {type: string}, description: "hashes that each start a child, in place of `ways` and `by`"}
         isolate: {type: string, description: "a topic, or one of its partitions as in 'orders partition 3', to give a routing partition of its own, in place of `ways` and `by`"}
         with: {type: integer, description: "for a merge, the neighbour"}
-        to: {type: array, items: {type: integer}, description: "destination nodes for the moving children, in hash order"}
+        to: {type: array, items: {type: integer}, description: "destination nodes for the moving children, in hash order. With `at`, it may also name the owner, for the child that is to stay"}
         topics_per_second: {type: integer, description: "the pace of the copy; 0 is unlimited"}
         hold: {type: boolean, description: "whether to wait before cutover until released"}
         key: {type: string, description: "makes a repeated request start nothing new"}

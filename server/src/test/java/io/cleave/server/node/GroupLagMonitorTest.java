@@ -12,6 +12,7 @@ import io.cleave.core.group.GroupResponse;
 import io.cleave.core.group.GroupState;
 import io.cleave.core.group.OffsetKey;
 import io.cleave.core.metrics.LatencyTotal;
+import io.cleave.core.protocol.Directory;
 import io.cleave.server.metrics.Metric;
 import io.cleave.server.metrics.Samples;
 import java.util.EnumMap;
@@ -31,9 +32,14 @@ class GroupLagMonitorTest {
         GroupBroker groups = oneGroupWith(Map.of(
                 new OffsetKey("behind", 0), new CommittedOffset(END - 1, 0, ""),
                 new OffsetKey("at-the-end", 0), new CommittedOffset(END, 0, ""),
+                new OffsetKey("deleted", 0), new CommittedOffset(END, 0, ""),
                 new OffsetKey("shortened", 0), new CommittedOffset(END + 1, 0, "")));
         GroupLagMonitor monitor = new GroupLagMonitor(
-                groups, asked -> asked.stream().collect(Collectors.toMap(ref -> ref, ref -> END)), Runnable::run);
+                groups,
+                asked -> asked.stream()
+                        .collect(Collectors.toMap(
+                                ref -> ref, ref -> ref.topic().equals("deleted") ? Directory.Ends.NO_SUCH_TOPIC : END)),
+                Runnable::run);
         Map<Metric, Double> values = new EnumMap<>(Metric.class);
 
         monitor.collect(new Samples() {
@@ -59,6 +65,7 @@ class GroupLagMonitorTest {
             @Override
             @SuppressWarnings("unchecked")
             public <R> void coordinate(long ring, GroupRequest<R> request, IntConsumer written, Consumer<R> answer) {
+                assertThat(request.isLoad()).isFalse();
                 answer.accept((R) new GroupResponse.Fetched(GroupError.NONE, offsets));
             }
 

@@ -13,7 +13,7 @@ public record PolicyVerdict(String why, OperatorRequest.@Nullable Start request)
         return new PolicyVerdict(why, null);
     }
 
-    public static String rate(double appendsPerSecond) {
-        return String.format(Locale.ROOT, "%,.0f appends/s", appendsPerSecond);
+    public static String rate(double heat) {
+        return String.format(Locale.ROOT, "a load of %,.0f", heat);
     }
 }

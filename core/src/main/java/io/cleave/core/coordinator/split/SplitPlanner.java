@@ -21,6 +21,7 @@ import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -90,8 +91,18 @@ public final class SplitPlanner {
             long hash = PartitionRef.labelled(isolating.topic()).hash();
             return pieces.stream().filter(piece -> piece.range().contains(hash)).toList();
         }
-        Slice staying = cutter.staying(pieces);
+        Slice staying = namesEveryChild(pieces.size())
+                ? pieces.get(request.destinations().indexOf(parent.owner().node()))
+                : cutter.staying(pieces);
         return pieces.stream().filter(piece -> !piece.equals(staying)).toList();
+    }
+
+    /** That carries out a plan as it was shown, whichever child is the heaviest by now. */
+    private boolean namesEveryChild(int children) {
+        return request instanceof OperatorRequest.Divide divide
+                && divide.cut() instanceof Cut.At
+                && request.destinations().size() == children
+                && Collections.frequency(request.destinations(), parent.owner().node()) == 1;
     }
 
     private Map<Slice, Incarnation> destinations(List<Slice> moving) {
@@ -100,16 +111,19 @@ public final class SplitPlanner {
             return host.equals(parent.owner()) ? Map.of() : Map.of(moving.get(0), named(host.node(), moving.get(0)));
         }
         Map<Slice, Incarnation> destinations = new HashMap<>();
-        if (!request.destinations().isEmpty()) {
-            if (request.destinations().size() != moving.size()) {
+        List<Integer> wanted = new ArrayList<>(request.destinations());
+        if (namesEveryChild(moving.size() + 1)) {
+            wanted.remove(Integer.valueOf(parent.owner().node()));
+        }
+        if (!wanted.isEmpty()) {
+            if (wanted.size() != moving.size()) {
                 throw RefusedException.invalid("%d children would move, so name %d destinations, not %d"
                         .formatted(
                                 moving.size(),
                                 moving.size(),
                                 request.destinations().size()));
             }
-            moving.forEach(piece ->
-                    destinations.put(piece, named(request.destinations().get(destinations.size()), piece)));
+            moving.forEach(piece -> destinations.put(piece, named(wanted.get(destinations.size()), piece)));
             return destinations;
         }
         List<Member> chosen = new ArrayList<>();

@@ -106,7 +106,10 @@ public final class PartitionLoads {
     /** Of one that its heir couldn't hold. */
     public void foundToTake(Partition partition, long heapBytes) {
         PartitionLoad known = of(partition);
-        put(partition, new PartitionLoad(partition.id(), known.topics(), heapBytes, known.load(), known.busiest()));
+        put(
+                partition,
+                new PartitionLoad(
+                        partition.id(), known.topics(), known.groups(), heapBytes, known.load(), known.busiest()));
     }
 
     private void put(Partition partition, PartitionLoad load) {
@@ -128,14 +131,13 @@ public final class PartitionLoads {
         Split split = before.busyWith(fresh.id());
         for (Child child : split == null ? List.<Child>of() : split.children()) {
             if (split != null && child.partition() == fresh.id()) {
+                PartitionLoad parent =
+                        of(before.table().partitionOf(fresh.range().first()));
                 return new PartitionLoad(
                         fresh.id(),
                         child.topics(),
-                        heapBytes(
-                                before.table()
-                                        .partitionOf(fresh.range().first())
-                                        .id(),
-                                child.topics()),
+                        child.topics() * parent.groups() / Math.max(1, parent.topics()),
+                        heapBytes(parent.partition(), child.topics()),
                         plannedFor(split, child),
                         NamedLoad.NONE);
             }
@@ -145,6 +147,7 @@ public final class PartitionLoads {
         return new PartitionLoad(
                 fresh.id(),
                 lower.topics() + upper.topics(),
+                lower.groups() + upper.groups(),
                 lower.heapBytes() + upper.heapBytes(),
                 lower.load().plus(upper.load()),
                 NamedLoad.NONE);
@@ -152,7 +155,7 @@ public final class PartitionLoads {
 
     public PartitionLoad of(Partition partition) {
         PartitionLoad load = byPartition.get(partition.id());
-        return load != null ? load : new PartitionLoad(partition.id(), 0, 0, Load.NONE, NamedLoad.NONE);
+        return load != null ? load : new PartitionLoad(partition.id(), 0, 0, 0, Load.NONE, NamedLoad.NONE);
     }
 
     /** In appends a second, which is what waits during a failover and must be replayed. */

@@ -67,6 +67,7 @@ public final class GroupRequestHandler {
         runtime.serve(
                 ringVersion,
                 hash,
+                request.isLoad(),
                 request.failure(GroupError.NOT_COORDINATOR),
                 answer,
                 inTurn -> decide(

@@ -91,6 +91,16 @@ final class ItemRuntime<I extends RingItem, M> {
      * decision. The refusal is the answer if the hash isn't served, or if the log is lost first.
      */
     <R> void serve(long ringVersion, long hash, R refusal, Consumer<R> answer, Consumer<Consumer<R>> decision) {
+        serve(ringVersion, hash, /* isLoad= */ true, refusal, answer, decision);
+    }
+
+    <R> void serve(
+            long ringVersion,
+            long hash,
+            boolean isLoad,
+            R refusal,
+            Consumer<R> answer,
+            Consumer<Consumer<R>> decision) {
         long now = clock.nanos();
         // It may be kept for minutes, so it doesn't refer to the decision and its request.
         Consumer<R> answerInTurn = result -> decided.add(() -> answerWhenSafe(now, result, refusal, answer));
@@ -108,7 +118,9 @@ final class ItemRuntime<I extends RingItem, M> {
 
                     @Override
                     Boolean serve(Long item, LocalPartition local) {
-                        local.meter.groupAsked(item);
+                        if (isLoad) {
+                            local.meter.groupAsked(item);
+                        }
                         decision.accept(answerInTurn);
                         releaseAnswers();
                         return true;

@@ -100,6 +100,7 @@ public final class LoadReporter {
         return new PartitionLoad(
                 local.partition().id(),
                 state.topics.count(range) - state.topics.tombstones(range),
+                state.topics.groupCount(range),
                 state.topics.heapBytes(range),
                 load,
                 busiest == null || item == null

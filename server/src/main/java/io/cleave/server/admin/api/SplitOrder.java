@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param at hashes that each start a child, in place of {@code ways} and {@code by}
  * @param isolate a topic to give a partition of its own, in place of {@code ways} and {@code by}
  * @param with for a merge, the neighbour
- * @param to destination nodes for the moving children, in hash order
+ * @param to destination nodes for the moving children, in hash order. With {@code at}, it may also name the owner for the child that stays.
  * @param topicsPerSecond the pace of the copy; 0 is unlimited
  * @param hold whether to wait before cutover until released
  * @param key makes a repeated request start nothing new

@@ -7,7 +7,8 @@ let asking = null;
 
 export const get = path => call('GET', path);
 // The basis keeps a change that arrives late from undoing a newer one.
-export const post = async (path, body = {}) => call('POST', path, JSON.stringify(body), (await get('basis')).basis);
+export const currentBasis = async () => (await get('basis')).basis;
+export const post = async (path, body = {}, basis) => call('POST', path, JSON.stringify(body), basis ?? await currentBasis());
 
 async function call(method, path, body, basis) {
   const token = sessionStorage.getItem('token');

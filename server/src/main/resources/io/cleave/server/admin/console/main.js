@@ -15,9 +15,10 @@ import { LONGEST_MS } from './timeline.js';
 
 const ROWS = 7;
 const GROUP_ROWS = 6;
+const FROM_STATUS = ['#health', '#figures', '#nodes', '#node dl', '#load', '#versions', '#disks'];
 
 /** The API ranks latencies by another measure of load than the partitions, so it is asked for more than are shown. */
-const WHOLE_RING = { query: '', label: null, latencies: 10 * ROWS };
+const WHOLE_RING = { path: `partitions?busiest=${ROWS}`, label: null, latencies: 10 * ROWS };
 const ALL_LATENCIES = 1_000_000;
 
 let filter = WHOLE_RING;
@@ -26,7 +27,8 @@ let splits = [];
 let heat = [];
 let latency = [];
 
-const map = new HeatMap((first, last) => narrow(first, last, `around ${first.slice(0, 2)}…`));
+const map = new HeatMap((first, last) =>
+  narrow(`partitions?busiest=${ROWS}&first=${first}&last=${last}`, `around ${first.slice(0, 2)}…`));
 const chart = new LatencyChart();
 
 function drawCharts() {
@@ -53,7 +55,7 @@ keepFresh(['#policy'], () => 1000, async () => showPolicy(await get('policy')));
 keepFresh(['#groups'], () => 2000, async () => showGroups(await get(`groups?limit=${GROUP_ROWS}`)));
 keepFresh(['#history'], () => 3000, async () => showHistory(await get(`history?limit=${ROWS}`)));
 
-const refreshStatus = keepFresh(['#figures', '#nodes', '#load', '#versions', '#disks'], () => 2000, async () => {
+const refreshStatus = keepFresh(FROM_STATUS, () => 2000, async () => {
   try {
     const [status, recent] = await Promise.all([get('status'), get('latency/recent?busiest=1')]);
     showStatus(status, recent);
@@ -66,9 +68,9 @@ const refreshStatus = keepFresh(['#figures', '#nodes', '#load', '#versions', '#d
 });
 
 const refreshPartitions = keepFresh(['#partitions'], () => 1000, async () => {
-  const { query, label, latencies } = filter;
+  const { path, label, latencies } = filter;
   let recent;
-  [partitions, recent] = await Promise.all([get(`partitions?busiest=${ROWS}${query}`), get(`latency/recent?busiest=${latencies}`)]);
+  [partitions, recent] = await Promise.all([get(path), get(`latency/recent?busiest=${latencies}`)]);
   showPartitions(partitions, recent, label);
 });
 
@@ -77,8 +79,8 @@ const refreshSplits = keepFresh(['#splits'], () => (splits.some(split => !split.
   await showSplits(splits);
 });
 
-function narrow(first, last, label) {
-  filter = label ? { query: `&first=${first}&last=${last}`, label, latencies: ALL_LATENCIES } : WHOLE_RING;
+function narrow(path, label) {
+  filter = label ? { path, label, latencies: ALL_LATENCIES } : WHOLE_RING;
   refreshPartitions();
 }
 
@@ -91,14 +93,23 @@ const ACTIONS = {
   release: steer('release'),
   hurry: steer('pace', { topics_per_second: 0 }),
   node: id => openNode(+id, refreshStatus),
-  policy: openPolicy,
+  policy: () => openPolicy().catch(failure => toast(failure.message)),
   unfilter: () => narrow(),
 };
+
+// By the second click of a double-click, another button may lie under the pointer.
+document.addEventListener('click', event => {
+  if (event.detail > 1 && event.target.closest('button')) {
+    event.preventDefault();
+    event.stopPropagation();
+  }
+}, { capture: true });
 
 $('main').onclick = ({ target }) => ACTIONS[target.dataset.action]?.(target.dataset.id);
 
 $('#find').onsubmit = event => {
   event.preventDefault();
-  get(`locate?topic=${encodeURIComponent(event.target.topic.value.trim())}`)
-    .then(({ hash, topic }) => narrow(hash, hash, `holding ${topic}`), failure => toast(failure.message));
+  const topic = event.target.topic.value.trim();
+  const path = `holders?topic=${encodeURIComponent(topic)}`;
+  get(path).then(() => narrow(path, `holding ${topic}`), failure => toast(failure.message));
 };

@@ -1,7 +1,7 @@
 // The dialog that plans a split, a move or a merge. Every edit runs the real planner, and only the last button changes anything.
 
 import { get, post } from './api.js';
-import { $, bar, grouped, h, show, table } from './dom.js';
+import { $, bar, grouped, h, show, table, word } from './dom.js';
 import { total } from './load.js';
 import { hashes } from './panels.js';
 
@@ -12,6 +12,8 @@ export function openPlanner(partition, onStarted) {
   // One key for the whole dialog, so that pressing start again after a lost answer starts no second change.
   const key = `console-${crypto.getRandomValues(new Uint32Array(3)).join('-')}`;
   let edits = 0;
+  let previewed;
+  const tried = new Set();
 
   async function plan() {
     const edit = ++edits;
@@ -19,12 +21,34 @@ export function openPlanner(partition, onStarted) {
     form.cut.disabled = form.kind.value !== 'split';
     form.ways.disabled = form.cut.disabled || form.cut.value === 'isolate';
     form.to.disabled = !['split', 'move'].includes(form.kind.value);
-    if (form.checkValidity()) {
-      const shown = await send(partition, { dry_run: true }).catch(failure => failure);
+    const wrong = form.querySelector('input:invalid');
+    if (wrong) {
+      complain(`${wrong.parentNode.firstChild.data}: ${wrong.validationMessage} ${wrong.title}`);
+      return;
+    }
+    try {
+      const { path, order } = await wish(partition);
+      const split = await post(path, { ...order, dry_run: true });
       if (edit === edits) {
-        show($('#plan'), shown instanceof Error ? h('p.bad', shown.message) : describe(shown));
-        form.start.disabled = shown instanceof Error;
+        previewed = { path, order: pinned(order, split) };
+        show($('#plan'), describe(split));
+        form.start.disabled = false;
       }
+    } catch (failure) {
+      edit === edits && complain(failure.message);
+    }
+  }
+
+  async function start() {
+    const order = { ...previewed.order, hold: form.hold.checked, key };
+    tried.add(JSON.stringify(order));
+    const split = await post(previewed.path, order);
+    onStarted();
+    if (tried.size > 1 && split.notes.some(note => note.startsWith('an earlier request'))) {
+      form.start.disabled = true;
+      complain(`An earlier press of Start had begun ${word(split.kind)} ${split.id}, so what you changed since doesn't apply.`);
+    } else {
+      dialog.close();
     }
   }
 
@@ -33,26 +57,34 @@ export function openPlanner(partition, onStarted) {
   form.oninput = event => event.target === form.hold || plan();
   form.onsubmit = event => event.preventDefault();
   form.cancel.onclick = () => dialog.close();
-  form.start.onclick = () => send(partition, { key })
-    .then(() => {
-      dialog.close();
-      onStarted();
-    }, failure => show($('#plan'), h('p.bad', failure.message)));
+  form.start.onclick = () => start().catch(failure => complain(failure.message));
   dialog.onclose = () => edits++;
   show($('#plan'), h('p.quiet', 'Asking its owner how the load is spread…'));
   dialog.showModal();
   plan();
 }
 
-async function send(partition, extra) {
+const complain = message => show($('#plan'), h('p.bad', message));
+
+async function wish(partition) {
   const kind = form.kind.value;
-  const order = { partition: String(partition.id), topics_per_second: +form.pace.value, hold: form.hold.checked, ...extra };
+  const order = { partition: String(partition.id), topics_per_second: +form.pace.value };
   const to = form.to.value.match(/\d+/g)?.map(Number);
   if (kind === 'split') {
     const cut = form.cut.value === 'isolate' ? { isolate: partition.busiest_topic } : { by: form.cut.value, ways: +form.ways.value };
-    return post('splits', { ...order, ...cut, to });
+    return { path: 'splits', order: { ...order, ...cut, to } };
   }
-  return kind === 'move' ? post('moves', { ...order, to }) : post('merges', { ...order, with: await neighbour(partition, kind) });
+  return kind === 'move' ? { path: 'moves', order: { ...order, to } }
+    : { path: 'merges', order: { ...order, with: await neighbour(partition, kind) } };
+}
+
+/** The order with the planner's choices spelled out, so that it does what was shown or is refused. */
+function pinned({ by, ...order }, { children }) {
+  const nodesOf = some => some.map(child => child.node);
+  if (by) {
+    return { ...order, ways: undefined, at: children.slice(1).map(child => child.first), to: nodesOf(children) };
+  }
+  return 'with' in order ? order : { ...order, to: nodesOf(children.filter(child => child.moves)) };
 }
 
 async function neighbour(partition, side) {

@@ -1,6 +1,6 @@
 // The policy that splits and merges by itself: what it is doing, and the dialog that changes it.
 
-import { post } from './api.js';
+import { currentBasis, get, post } from './api.js';
 import { $, clock, grouped, h, show } from './dom.js';
 
 const DEEDS_SHOWN = 5;
@@ -8,22 +8,24 @@ const DEEDS_SHOWN = 5;
 const dialog = $('#rules');
 const form = dialog.firstElementChild;
 
-let current = { enabled: false };
+let basisOfDialog;
 
 export function showPolicy(policy) {
-  current = policy;
   const merging = policy.merge_below ? `merges below ${grouped(policy.merge_below)} for ${policy.cooldown_ms / 1000} s`
     : 'never merges';
   show($('#policy'),
     policy.enabled
       ? h('p', h('span.pill.good', 'on'),
-        ` Splits above ${grouped(policy.split_above)} appends/s for ${policy.window_ms / 1000} s, and ${merging}.`)
+        ` Splits above a load of ${grouped(policy.split_above)} for ${policy.window_ms / 1000} s, and ${merging}.`)
       : h('p.quiet', 'Off: nothing is split or merged unless somebody asks.'),
     h('ul', policy.reasons.map(reason => h('li', reason))),
     policy.deeds.slice(-DEEDS_SHOWN).reverse().map(deed => h('p.deed', h('time', clock(deed.at_ms)), deed.what)));
 }
 
-export function openPolicy() {
+export async function openPolicy() {
+  // It is older than what the dialog shows, so any change that the person hasn't seen gets theirs refused.
+  basisOfDialog = await currentBasis();
+  const current = await get('policy');
   form.reset();
   form.off.hidden = !current.enabled;
   if (current.enabled) {
@@ -40,7 +42,7 @@ export function openPolicy() {
 /** An empty field is left out, so that the API gives it its default. */
 const valueOf = (field, scale = 1) => (field.value === '' ? undefined : Math.round(scale * field.value));
 
-const apply = order => post('policy', order).then(policy => {
+const apply = order => post('policy', order, basisOfDialog).then(policy => {
   showPolicy(policy);
   dialog.close();
 }, failure => show($('#rules .bad'), failure.message));

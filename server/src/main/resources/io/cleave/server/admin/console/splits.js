@@ -27,9 +27,11 @@ async function measure(ended) {
     [id, known.get(id)?.complete ? known.get(id) : await get(`splits/${id}/latency`).catch(() => known.get(id))])));
 }
 
+const beforeCutover = ({ held, progress }) => (!held ? 'copying' : progress < 1 ? 'copying, then held' : 'held before cutover');
+
 function card(split) {
   const copying = split.phase === 'INTENT';
-  const [tone, phase] = copying ? ['busy', split.held ? 'held before cutover' : 'copying']
+  const [tone, phase] = copying ? ['busy', beforeCutover(split)]
     : { CUTOVER: ['busy', 'handing over'], DONE: ['good', 'done'], ABORTED: ['quiet', 'aborted'] }[split.phase];
   const moving = split.children.filter(child => child.moves);
   const sum = field => grouped(moving.reduce((total, child) => total + child[field], 0));
@@ -38,7 +40,7 @@ function card(split) {
     h('h3', `${word(split.kind)} ${split.id}`, h('small', `partition ${split.parent}, ${route}`), h(`span.pill.${tone}`, phase)),
     !split.ended_at_ms && bar(split.progress),
     h('footer',
-      h('span', split.ended_at_ms ? outcome(split) : `${sum('copied')} of ${sum('topics')} topics`),
+      h('span', split.ended_at_ms ? outcome(split) : `${sum('copied')} of ${sum('topics')} topics and groups`),
       copying && [
         split.topics_per_second > 0 && button('Full speed', 'hurry', split.id),
         split.held ? button('Release', 'release', split.id) : button('Hold', 'hold', split.id),

@@ -1,0 +1,13 @@
+# The console did other things than it showed
+
+Status: fixed.
+
+**Found by** independent testing of 3aceeb6.
+
+**How it showed.** A double-click aborted two splits. Start planned again, and so could differ from its preview. An old dialog turned the policy on again, and a second Start hid that the first had begun. Finding a topic showed one place, even for a missing topic. Groups counted as topics, the verdict never looked old, and a wrong field only disabled Start.
+
+**Cause.** Each action was made from the state at the click, and not from what had been shown.
+
+**Fix.** Start sends the preview's cuts, nodes and neighbour. For that, `to` may name the child that stays. The policy's dialog takes its basis before it reads the policy. Second clicks are dropped. `/v1/holders` lists a topic's places, and nodes report their groups apart from their topics.
+
+**Tests.** `ConsoleSlipsIT` has a case for each, in the browser.
