@@ -9,7 +9,7 @@ and members lost their partitions eight times in 100 s. Without the producer the
 
 **Cause.** The groups' writes were paid off at the node's share of the rate, which the appends had made small.
 
-**Fix.** They are paid off at the whole rate. They still count against the appends. Groups that alone exceed the rate [still lose members](write-rate-expels-members.md).
+**Fix.** They are paid off at the whole rate. They still count against the appends. Groups that alone exceed the rate [still lost members](write-rate-expels-members.md).
 
 **Cost.** A token's groups can write its whole rate at each node, rather than at all nodes together.
 

@@ -11,7 +11,7 @@ confirmed. The group then had one of the older offsets, in 17 of 25 trials.
 
 **Fix.** The attempt was undone. Commits beyond the rate wait again, in their order.
 
-**Cost.** Groups that exceed the rate can lose their members again.
+**Cost.** Groups that exceeded the rate could lose their members again, until commits were [refused with an error that librdkafka doesn't repeat](write-rate-expels-members.md).
 
-**Test.** `CostlyRequestsTest.aCommitBeyondTheWriteRateWaitsAndIsNotRefused` fails with the refusal.
+**Test.** `CostlyRequestsTest.aCommitFarBeyondTheWriteRateIsRefused…` fails with that error.
 Once it was undone, all 58 confirmed commits in the tester's script stood: 30 made directly, and 28 through a gateway. A failover [had the same effect](rdkafka-repeats-older-commit.md).

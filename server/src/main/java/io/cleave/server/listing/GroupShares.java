@@ -110,8 +110,8 @@ public final class GroupShares {
 
     private void answerWithPage(Directory.ListGroups question, Consumer<Directory.GroupsListed> answer) {
         if (ownPages.isContinuedBy(question)) {
-// Other work gets its turns between the pages.
-onThread(() -> answer.accept(ownPages.answer(question)));
+            // Other work gets its turns between the pages.
+            onThread(() -> answer.accept(ownPages.answer(question)));
         } else {
             refreshes.ask(isFresh -> answer.accept(isFresh ? ownPages.answer(question) : GroupPages.refusal(question)));
         }
@@ -130,7 +130,7 @@ onThread(() -> answer.accept(ownPages.answer(question)));
 
     private void askForPage(int node, List<HashRange> ranges, Consumer<Optional<Directory.GroupsListed>> answer) {
         if (node == self) {
-answerWithPage(new Directory.ListGroups(0, ranges), page -> answer.accept(Optional.of(page)));
+            answerWithPage(new Directory.ListGroups(0, ranges), page -> answer.accept(Optional.of(page)));
         } else {
             ask(pages, table().member(node), id -> new Directory.ListGroups(id, ranges), PAGE_TIMEOUT, answer);
         }

@@ -1,6 +1,5 @@
 package io.cleave.server.kafka.wire;
 
-import io.cleave.core.topic.settings.TopicSettings;
 import io.cleave.core.Clock;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.node.Node;
@@ -29,6 +28,7 @@ import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.settings.SettingsEdit;
 import io.cleave.core.topic.settings.TopicSetting;
+import io.cleave.core.topic.settings.TopicSettings;
 import io.cleave.server.kafka.admin.AdminApis;
 import io.cleave.server.kafka.api.CoordinatorApis;
 import io.cleave.server.kafka.api.ListOffsetsApi;
