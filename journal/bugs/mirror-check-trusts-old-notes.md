@@ -1,6 +1,6 @@
 # `cleave mirror check` can call a compacted topic's copy whole after the topic was made anew
 
-Status: partly fixed.
+Status: fixed.
 
 **Found by** independent testing of a fix.
 
@@ -10,6 +10,6 @@ Status: partly fixed.
 
 **Fix.** The check also looks for each partition's first record in the copy.
 
-Known issue: a compacted copy may rightly lack that record, so it is only checked for having had some record.
+A compacted copy may rightly lack that record, and must then have the first that nothing has replaced.
 
-**Tests.** `SecondSiteIT`. What is left has no test.
+**Tests.** `SecondSiteIT`.

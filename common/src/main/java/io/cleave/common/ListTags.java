@@ -14,6 +14,9 @@ import org.apache.kafka.common.protocol.types.RawTaggedField;
 
 /** How a page of topics' names is asked for and answered, in the {@link Tags} of a Metadata request without topics. */
 public final class ListTags {
+    /** A broker's setting with the prefixes that Kafka's list leaves out, with spaces between them. */
+    public static final String UNLISTED_FAMILIES = "unlisted.families";
+
     /** No name has a space in it. */
     private static final String SEPARATOR = " ";
 

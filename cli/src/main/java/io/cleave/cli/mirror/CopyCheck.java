@@ -3,6 +3,8 @@ package io.cleave.cli.mirror;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Maps;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import io.cleave.server.admin.api.AdminException;
 import java.io.IOException;
 import java.time.Duration;
@@ -10,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +33,7 @@ final class CopyCheck {
             "__(consumer_offsets|transaction_state|share_group_state)|mm2-.*\\.internal|.*\\.checkpoints\\.internal|heartbeats");
 
     private static final Duration POLL = Duration.ofMillis(200);
+    private static final int MOST_KEYS_FOLLOWED = 500_000;
     private static final ObjectMapper JSON = new ObjectMapper();
 
     private final KafkaConsumer<byte[], byte[]> source;
@@ -43,6 +47,7 @@ final class CopyCheck {
     CopyCheck(
             KafkaConsumer<byte[], byte[]> source,
             KafkaConsumer<byte[], byte[]> target,
+            Predicate<String> isWanted,
             Predicate<String> isCompacted,
             String progressTopic,
             Duration timeout) {
@@ -52,7 +57,7 @@ final class CopyCheck {
         this.progressTopic = progressTopic;
         this.timeout = timeout;
         topics = new TreeMap<>(source.listTopics());
-        topics.keySet().removeIf(NEVER_COPIED.asMatchPredicate());
+        topics.keySet().removeIf(NEVER_COPIED.asMatchPredicate().or(isWanted.negate()));
         ends = source.endOffsets(topics.values().stream()
                 .flatMap(topic -> partitionsOf(topic).stream())
                 .toList());
@@ -95,11 +100,34 @@ final class CopyCheck {
 
     /**
      * MirrorMaker's notes outlive a topic that is made anew at either end, and it then leaves out the beginning. Compaction
-     * may have taken any one record from a copy, so a compacted one need only have had some.
+     * may have taken the first record from a copy, which must then have the first that nothing has replaced.
      */
     private Set<String> topicsWithoutTheirFirstRecords(List<TopicPartition> partitions) {
-        Map<TopicPartition, ConsumerRecord<byte[], byte[]>> sought =
-                firstOriginals(source.beginningOffsets(partitions));
+        Map<TopicPartition, Long> from = new HashMap<>(source.beginningOffsets(partitions));
+        from.keySet().retainAll(withoutCopyOfRecordAt(from));
+        from.replaceAll(
+                (partition, start) -> isCompacted.test(partition.topic()) ? firstLive(partition, start) : start);
+        return topicsOf(withoutCopyOfRecordAt(from));
+    }
+
+    /** The partition's end if it finds none. */
+    private Long firstLive(TopicPartition partition, long start) {
+        long end = ends.getOrDefault(partition, start);
+        Map<HashCode, Long> live = new LinkedHashMap<>();
+        read(source, Map.of(partition, start), new HashMap<>(Map.of(partition, end)), record -> {
+            if (record.key() != null) {
+                HashCode key = Hashing.sha256().hashBytes(record.key());
+                live.remove(key);
+                if (record.value() != null && live.size() < MOST_KEYS_FOLLOWED) {
+                    live.put(key, record.offset());
+                }
+            }
+        });
+        return live.values().stream().findFirst().orElse(end);
+    }
+
+    private Set<TopicPartition> withoutCopyOfRecordAt(Map<TopicPartition, Long> offsets) {
+        Map<TopicPartition, ConsumerRecord<byte[], byte[]>> sought = firstOriginals(offsets);
         Map<TopicPartition, Long> copyEnds = target.endOffsets(sought.keySet());
         Map<TopicPartition, Long> from = new HashMap<>(copyEnds);
         target.offsetsForTimes(Maps.transformValues(sought, first -> Math.max(0, first.timestamp())))
@@ -113,8 +141,7 @@ final class CopyCheck {
                 to.remove(partitionOf(copy));
             }
         });
-        sought.keySet().removeIf(each -> copyEnds.getOrDefault(each, 0L) > 0 && isCompacted.test(each.topic()));
-        return topicsOf(sought.keySet());
+        return sought.keySet();
     }
 
     private Map<TopicPartition, ConsumerRecord<byte[], byte[]>> firstOriginals(Map<TopicPartition, Long> from) {

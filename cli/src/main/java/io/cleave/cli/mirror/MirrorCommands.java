@@ -3,13 +3,16 @@ package io.cleave.cli.mirror;
 import io.cleave.cli.terminal.Columns;
 import io.cleave.cli.terminal.ExitCodes;
 import io.cleave.cli.terminal.KafkaAccess;
+import io.cleave.common.ListTags;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,8 +28,8 @@ public final class MirrorCommands {
     @Command(
             name = "check",
             description =
-                    "Waits until this cluster has every topic that the source lists, with all the records that it has now."
-                            + " Otherwise it names the topics that are missing or behind, and exits with 10.",
+                    "Waits until this cluster has every topic of the source, with all the records that it has now."
+                            + " Otherwise it names the topics and unlisted families that are missing or behind, and exits with 10.",
             footer = "%nExample:%n  cleave mirror check mirror.properties")
     int check(
             @Parameters(paramLabel = "FILE", description = "MirrorMaker's settings, which name the source.") Path file,
@@ -37,6 +40,13 @@ public final class MirrorCommands {
                             description =
                                     "How long to wait. MirrorMaker notes its progress once a minute. Default: 3m.")
                     String within,
+            @Option(
+                            names = "--without",
+                            paramLabel = "PREFIX",
+                            description =
+                                    "Pass over the topics and unlisted families that start so. It can be repeated.")
+                    @Nullable
+                    List<String> without,
             @Mixin KafkaAccess kafka)
             throws InterruptedException {
         Duration patience = kafka.terminal().duration(within);
@@ -44,10 +54,14 @@ public final class MirrorCommands {
         Source source = Source.in(file, kafka);
         try (var original = KafkaAccess.consumer(source.settings(), null);
                 var copy = kafka.consumer(null);
-                Admin admin = kafka.admin()) {
+                Admin admin = kafka.admin();
+                Admin sourceAdmin = Admin.create(source.settings())) {
+            Predicate<String> isWanted =
+                    name -> without == null || without.stream().noneMatch(name::startsWith);
             CopyCheck check = new CopyCheck(
                     original,
                     copy,
+                    isWanted,
                     topic -> isCompacted(topic, admin),
                     source.progressTopic(),
                     kafka.terminal().timeout());
@@ -57,17 +71,23 @@ public final class MirrorCommands {
                 Thread.sleep(BETWEEN_LOOKS.toMillis());
                 problems = check.problems();
             }
+            int whole = check.topics() - problems.size();
+            List<String> all = Stream.concat(
+                            problems.stream(),
+                            unlistedFamilies(sourceAdmin)
+                                    .filter(isWanted)
+                                    .map(
+                                            "The family %s is unlisted, so MirrorMaker copies none of its members."
+                                                    ::formatted))
+                    .toList();
             kafka.terminal()
                     .show(
-                            new Checked(check.topics(), problems),
+                            new Checked(check.topics(), all),
                             checked -> lines(
                                     checked.problems(),
                                     "The source lists %s, of which this cluster has %d whole."
-                                            .formatted(
-                                                    Columns.counted(checked.topics(), "topic"),
-                                                    checked.topics()
-                                                            - checked.problems().size())));
-            return problems.isEmpty() ? ExitCodes.OK : ExitCodes.DEGRADED;
+                                            .formatted(Columns.counted(checked.topics(), "topic"), whole)));
+            return all.isEmpty() ? ExitCodes.OK : ExitCodes.DEGRADED;
         }
     }
 
@@ -100,6 +120,22 @@ public final class MirrorCommands {
                                     shown.problems(),
                                     "Gave the groups %s.".formatted(Columns.counted(shown.offsetsGiven(), "offset"))));
             return outcome.problems().isEmpty() ? ExitCodes.OK : ExitCodes.DEGRADED;
+        }
+    }
+
+    private static Stream<String> unlistedFamilies(Admin source) {
+        String node = KafkaAccess.await(source.describeCluster().nodes())
+                .iterator()
+                .next()
+                .idString();
+        var settings = source.describeConfigs(List.of(new ConfigResource(ConfigResource.Type.BROKER, node)));
+        try {
+            return KafkaAccess.await(settings.all()).values().stream()
+                    .flatMap(config -> Stream.ofNullable(config.get(ListTags.UNLISTED_FAMILIES)))
+                    .flatMap(prefixes -> Stream.of(prefixes.value().split(" ")));
+        } catch (ClusterAuthorizationException e) {
+            // Only Kafka refuses this, and it has no families.
+            return Stream.empty();
         }
     }
 

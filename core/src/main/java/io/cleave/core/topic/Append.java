@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     sequence number to two records
  * @param resumes whether the producer has shown that it has no earlier batch left to send. A topic that doesn't know it then
  *     takes up its numbering here.
- * @param hasKeys whether every record has a key
+ * @param hasKeys whether every record has a key, or needs none
  * @param transaction null unless the batch is part of one
  * @param batch opaque to the owner, and left alone by the caller until the append is answered
  */
@@ -105,6 +105,14 @@ public record Append(
     }
 
     public Append resuming() {
+        return with(/* resuming= */ true, hasKeys);
+    }
+
+    public Append needingNoKeys() {
+        return with(resumes, /* keyed= */ true);
+    }
+
+    private Append with(boolean resuming, boolean keyed) {
         return new Append(
                 partition,
                 createsTopic,
@@ -114,8 +122,8 @@ public record Append(
                 records,
                 maxTimestamp,
                 digest,
-                true,
-                hasKeys,
+                resuming,
+                keyed,
                 transaction,
                 batch);
     }

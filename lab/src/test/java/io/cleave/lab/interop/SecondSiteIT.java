@@ -15,8 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,7 +30,7 @@ class SecondSiteIT {
     private static final String GROUP = "billing";
     private static final String WITH_COMMA = "depot/52.5,13.4";
     private static final List<String> COPIED =
-            List.of("orders", "documents/large", "shipment.", "shipment.1", "shipment._all", "stock.replica");
+            List.of("orders", "documents/large", "shipment.", "shipment.1", "shipment._all", "stock.replica", "prices");
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;
@@ -62,11 +65,12 @@ class SecondSiteIT {
                                         .output())
                                 .contains(
                                         WITH_COMMA + " is missing",
-                                        "lists 8 topics, of which this cluster has 7 whole"));
+                                        "lists 9 topics, of which this cluster has 8 whole"));
                 KnownBug.stillShows(
                         "comma-stops-second-site",
                         () -> assertThat(standby.admin.listTopics().names().get())
                                 .contains(WITH_COMMA));
+                run(standby, "mirror check --without depot/ " + settings).succeeded();
                 main.admin.deleteTopics(List.of(WITH_COMMA)).all().get();
                 run(standby, "mirror check " + settings).succeeded();
             } finally {
@@ -84,12 +88,23 @@ class SecondSiteIT {
 
             main.send("orders", "key", "never copied");
             main.awaitAnswers();
-            standby.admin.deleteTopics(List.of("stock.replica")).all().get();
+            standby.admin.deleteTopics(List.of("stock.replica", "prices")).all().get();
+            standby.create("prices", Map.of("cleanup.policy", "compact"));
+            IntStream.range(0, 30).forEach(key -> standby.send("prices", "later-" + key, "in every partition"));
+            run(
+                            main,
+                            "family add parcel. --unlisted --admin "
+                                    + first.adminAddresses().get(0))
+                    .succeeded();
             standby.send("stock.replica", "key", "in a topic that was made anew");
             standby.awaitAnswers();
             Invocation stopped = run(standby, "mirror check --within 1s " + settings);
             assertThat(stopped.output())
-                    .contains("orders has records that haven't been copied", "stock.replica has records that haven't");
+                    .contains(
+                            "orders has records that haven't been copied",
+                            "stock.replica has records that haven't",
+                            "prices has records that haven't",
+                            "family parcel. is unlisted");
             assertThat(stopped.exitCode()).isEqualTo(10);
         }
     }
@@ -104,7 +119,15 @@ class SecondSiteIT {
         main.send("shipment.1", "shipment.1", "delivered");
         main.send("orders", "key", "in one of its partitions");
         main.send("stock.replica", "key", "under a name that MirrorMaker leaves out by default");
+        main.send("prices", null, "from before it was compacted");
+        main.send("prices", "apple", "3");
         main.awaitAnswers();
+        var compact = new AlterConfigOp(new ConfigEntry("cleanup.policy", "compact"), AlterConfigOp.OpType.SET);
+        main.admin
+                .incrementalAlterConfigs(
+                        Map.of(new ConfigResource(ConfigResource.Type.TOPIC, "prices"), List.of(compact)))
+                .all()
+                .get();
         try (CleaveClient client = CleaveClient.connect(main.servers)) {
             client.append("documents/large", new byte[1 << 20]).get();
         }

@@ -45,7 +45,7 @@ final class Site implements AutoCloseable {
                 .get();
     }
 
-    void send(String topic, String key, @Nullable String value) {
+    void send(String topic, @Nullable String key, @Nullable String value) {
         unanswered.add(producer.send(new ProducerRecord<>(topic, key, value)));
     }
 

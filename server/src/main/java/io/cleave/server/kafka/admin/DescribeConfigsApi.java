@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.admin;
 
+import io.cleave.common.ListTags;
 import io.cleave.core.access.Permission;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
@@ -32,7 +33,8 @@ import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigType;
 import org.jspecify.annotations.Nullable;
 
 /** Gives topics' settings, and for a broker the defaults of those. Any node answers, by asking the topics' owners. */
-record DescribeConfigsApi(TopicDirectory directory, Supplier<SettingRules> rules) {
+record DescribeConfigsApi(
+        TopicDirectory directory, Supplier<SettingRules> rules, Supplier<List<String>> unlistedPrefixes) {
     /** As long as Metadata waits for a failover. */
     private static final Duration TIMEOUT = Duration.ofSeconds(4);
 
@@ -69,7 +71,9 @@ record DescribeConfigsApi(TopicDirectory directory, Supplier<SettingRules> rules
                 open.add(answer);
             } else if (!resource.resourceName().isEmpty()) {
                 // The empty name asks for what has been altered for all brokers, and nothing can be.
-                answer.describeBroker();
+                answer.describeBroker(unlistedPrefixes.get().stream()
+                        .flatMap(prefix -> request.access().scope().visibleUnder(prefix).stream())
+                        .toList());
             }
         }
         List<TopicOrder> checks = open.stream()
@@ -142,7 +146,7 @@ record DescribeConfigsApi(TopicDirectory directory, Supplier<SettingRules> rules
             }
         }
 
-        void describeBroker() {
+        void describeBroker(List<String> unlisted) {
             for (TopicSetting setting : TopicSetting.values()) {
                 add(ConfigMessages.brokerKeyOf(setting), rules.defaultOf(setting), ConfigMessages.typeOf(setting));
             }
@@ -150,6 +154,9 @@ record DescribeConfigsApi(TopicDirectory directory, Supplier<SettingRules> rules
             add("delete.topic.enable", "true", ConfigType.BOOLEAN.id());
             add("num.partitions", "1", ConfigType.INT.id());
             add("default.replication.factor", "3", ConfigType.INT.id());
+            if (!unlisted.isEmpty()) {
+                add(ListTags.UNLISTED_FAMILIES, String.join(" ", unlisted), ConfigType.STRING.id());
+            }
             result.configs().forEach(config -> config.setReadOnly(true));
         }
 

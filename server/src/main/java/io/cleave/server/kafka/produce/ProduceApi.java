@@ -213,7 +213,7 @@ public final class ProduceApi {
                 answerAsOwner(List.of());
             } else if (ticket == null) {
                 SlicedAppends.append(
-                        broker, request, withResumptions(checker.accepted()), acks != 0, this::answerOnceCompared);
+                        broker, request, adjustedToKinds(checker.accepted()), acks != 0, this::answerOnceCompared);
             } else {
                 relaying.relay(
                         new Relayed.Request(
@@ -222,10 +222,12 @@ public final class ProduceApi {
             }
         }
 
-        private List<Append> withResumptions(List<Append> appends) {
+        private List<Append> adjustedToKinds(List<Append> appends) {
             for (int i = 0; i < appends.size(); i++) {
                 if (kinds.get(i).resumes() && resumptions.mayResume(appends.get(i), request.arrivedAtNanos())) {
                     appends.set(i, appends.get(i).resuming());
+                } else if (kinds.get(i) == ProducerKind.MIRROR) {
+                    appends.set(i, appends.get(i).needingNoKeys());
                 }
             }
             return appends;

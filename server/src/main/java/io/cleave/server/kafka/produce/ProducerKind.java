@@ -5,13 +5,17 @@ import io.cleave.server.kafka.wire.KafkaRequest;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.protocol.types.RawTaggedField;
 
-/** The stock producers whose retries need a treatment of their own. A gateway tells the owner whose each batch is. */
+/** The stock producers that need a treatment of their own. A gateway tells the owner whose each batch is. */
 public enum ProducerKind {
     OTHER(0),
     /** See {@link Resumptions}. */
     RESUMING(1),
     /** It resumes too. See {@link RebatchedRetries}. */
-    SARAMA(2);
+    SARAMA(2),
+    /** MirrorMaker. A compacted topic takes its records without keys, since the original may have kept such. */
+    MIRROR(3);
+
+    private static final ProducerKind[] ALL = values();
 
     private final byte code;
 
@@ -27,17 +31,24 @@ public enum ProducerKind {
         if (request.client().rebatchesRetries()) {
             return SARAMA;
         }
+        if (request.clientId().contains("MirrorSourceConnector")) {
+            return MIRROR;
+        }
         return request.client().mustResumeAfterBeingForgotten() ? RESUMING : OTHER;
     }
 
     boolean resumes() {
-        return this != OTHER;
+        return this == RESUMING || this == SARAMA;
     }
 
     static ProducerKind taggedOn(PartitionProduceData batch) {
         for (RawTaggedField field : batch.unknownTaggedFields()) {
             if (field.tag() == Tags.PRODUCER_KIND && field.size() == 1) {
-                return field.data()[0] == RESUMING.code ? RESUMING : field.data()[0] == SARAMA.code ? SARAMA : OTHER;
+                for (ProducerKind kind : ALL) {
+                    if (kind.code == field.data()[0]) {
+                        return kind;
+                    }
+                }
             }
         }
         return OTHER;
