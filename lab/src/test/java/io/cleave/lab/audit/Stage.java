@@ -124,10 +124,6 @@ final class Stage {
                 .securedBy(keys);
     }
 
-    boolean holdsRequests() {
-        return turns.contains("hold");
-    }
-
     void add(String name, Workers.Chore episode) {
         episodes.put(name, episode);
     }
@@ -173,7 +169,7 @@ final class Stage {
         ZoneFaults zones = new ZoneFaults(this);
         addFault("zone", zones::loseOne);
         addFault("two-zones", zones::loseTwo);
-        if (holdsRequests()) {
+        if (turns.contains("hold")) {
             HeldRequests requests = new HeldRequests(evidence, random);
             requests.divert(cluster.gateways().get(0).address());
             for (Address node : cluster.kafkaAddresses()) {

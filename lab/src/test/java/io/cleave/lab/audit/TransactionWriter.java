@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
@@ -24,9 +23,6 @@ final class TransactionWriter {
     private static final Duration LONG_TIMEOUT = Duration.ofMinutes(5);
     private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(3);
     private static final List<String> CODECS = List.of("none", "none", "gzip", "snappy", "lz4", "zstd");
-
-    /** librdkafka's own errors, which the relay of {@link HeldRequests} causes by holding a login, or accepting connections for a dead node. */
-    private static final Pattern BROKEN_HANDSHAKE = Pattern.compile("got _(SSL|AUTHENTICATION)$");
 
     /** @param dawdles whether it ends some transactions at about the time when they run out */
     record Kind(String name, StockClients way, boolean isJava, boolean dawdles) {}
@@ -143,9 +139,7 @@ final class TransactionWriter {
 
     /** No split or fault may abort a transaction that has time left. */
     private void recover(Transaction transaction, KafkaException cause) throws IOException {
-        if (stage.holdsRequests() && BROKEN_HANDSHAKE.matcher(cause.toString()).find()) {
-            stage.evidence.tell("  librdkafka gives %s up: %s".formatted(transaction, cause.getMessage()));
-        } else if (!kind.dawdles()) {
+        if (!kind.dawdles()) {
             stage.evidence.complain(
                     "transaction failed: %s with %s".formatted(transaction, Throwables.getRootCause(cause)));
         }
