@@ -66,6 +66,29 @@ class FeedExamplesTest {
         }
     }
 
+    /** A copy that is resumed at an heir asks only for the topics with newer stamps. */
+    @Test
+    void aReplayedReceiptGivesItsMemberANewStamp() {
+        List<byte[]> entries = new ArrayList<>();
+        OwnLog log = ListWriter.log(LOG, entries);
+        log.raiseFormatLevel(FormatLevel.FOURTH);
+        Topic member = Topic.created(MEMBER);
+        FedOffset fed = FedOffset.enrol(member, FEED.life(), log);
+        ItemCodec.write(member, log.stamp(), FormatLevel.FOURTH, log.begin(RecordKind.TOPICS));
+        log.end();
+        log.flushEntry();
+        long ofReceipt = log.stamp();
+        fed.moveTo(130, member, log);
+        log.flushEntry();
+
+        Replay replay = new Replay(LOG, HashRanges.ALL);
+        for (int id = 0; id < entries.size(); id++) {
+            replay.apply(id, entries.get(id));
+        }
+
+        assertThat(replay.takeTopics(HashRange.ALL).stampOf(MEMBER.hash())).isEqualTo(ofReceipt);
+    }
+
     private static Examples examples() {
         List<byte[]> entries = new ArrayList<>();
         OwnLog log = ListWriter.log(LOG, entries);

@@ -1,7 +1,6 @@
 package io.cleave.lab.drill;
 
 import static io.cleave.lab.drill.Drill.await;
-import static io.cleave.lab.drill.Drill.awaitLogged;
 import static io.cleave.lab.drill.Drill.begin;
 import static io.cleave.lab.drill.Drill.only;
 import static io.cleave.lab.drill.Drill.timesLogged;
@@ -38,6 +37,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 /** Disks that were rolled back, filled up or scribbled on, under load. */
 @ExtendWith(Sandboxed.class)
 class DisksIT {
+    private static final String FULL = "is full; free some space on it";
     /** With three nodes, every ledger is on all of them. */
     private static final ClusterSpec THREE = ClusterSpec.ofNodes(3).with(Setting.GRACE, "2s");
 
@@ -137,6 +137,14 @@ class DisksIT {
         ServerProcess node = cluster.node(0);
         List<ServerProcess> victims = List.of(node, cluster.storeMembers().get(0));
         victims.forEach(DisksIT::moveToASmallDisk);
+        cluster.storeMembers().get(0).start();
+        // Its first start on that disk finds no room, and must leave nothing behind that spoils the next.
+        fillDisk(node);
+        node.start();
+        node.awaitExit();
+        Files.delete(ballastOf(node));
+        node.start();
+        int complaintsAtFirstStart = Drill.timesLogged(List.of(node), FULL);
         // Until the store is back and the eviction committed, the status still counts the killed process as serving.
         await(
                 "the node has joined with its small disk",
@@ -151,7 +159,9 @@ class DisksIT {
 
         node.kill();
         node.start();
-        awaitLogged(node, "is full; free some space on it");
+        await(
+                "the node says that its disk is full",
+                () -> Drill.timesLogged(List.of(node), FULL) > complaintsAtFirstStart);
         for (ServerProcess victim : victims) {
             victim.kill();
             Files.delete(ballastOf(victim));
@@ -198,7 +208,6 @@ class DisksIT {
         process.emptyDisk();
         String disk = Folders.create(process.folder().data()).toString();
         Programs.run(List.of("mount", "-t", "tmpfs", "-o", "size=200m", "small", disk), "");
-        process.start();
     }
 
     private static void unmount(ServerProcess process) {

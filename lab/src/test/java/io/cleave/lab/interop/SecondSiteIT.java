@@ -1,5 +1,6 @@
 package io.cleave.lab.interop;
 
+import static io.cleave.lab.interop.MirrorPage.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.client.CleaveClient;
@@ -8,9 +9,7 @@ import io.cleave.lab.Needs;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.lab.command.Invocation;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -26,7 +25,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Follows docs/operating/second-site.md, with the settings on that page, for the kinds of topic that Kafka doesn't have. */
 class SecondSiteIT {
-    private static final Path PAGE = Path.of("../docs/operating/second-site.md");
     private static final String GROUP = "billing";
     private static final String WITH_COMMA = "depot/52.5,13.4";
     private static final List<String> COPIED =
@@ -49,9 +47,13 @@ class SecondSiteIT {
                                     + first.adminAddresses().get(0))
                     .succeeded();
             fill(main);
-            String settings = settingsFor(main, standby).toString();
-            Service mirror = Service.java(
-                    folder.resolve("mirror.log"), "connect", "org.apache.kafka.connect.mirror.MirrorMaker", settings);
+            MirrorPage page = MirrorPage.read(
+                    "second-site.md",
+                    folder,
+                    "main.bootstrap.servers = " + main.servers,
+                    "standby.bootstrap.servers = " + standby.servers);
+            String settings = page.settings().toString();
+            Service mirror = page.start();
             try {
                 for (String topic : COPIED) {
                     List<String> values = main.values(topic);
@@ -138,24 +140,10 @@ class SecondSiteIT {
                 .until(() -> main.values("shipment._all").size() == 2);
     }
 
-    private Path settingsFor(Site main, Site standby) throws Exception {
-        List<String> lines = new ArrayList<>(Files.readAllLines(PAGE));
-        lines.removeIf(line -> !line.matches(" {4}\\S+ = .*"));
-        lines.add("main.bootstrap.servers = " + main.servers);
-        lines.add("standby.bootstrap.servers = " + standby.servers);
-        // This only shortens the wait for its notes.
-        lines.add("offset.flush.interval.ms = 1000");
-        return Files.write(folder.resolve("mirror.properties"), lines);
-    }
-
     private static Map<TopicPartition, OffsetAndMetadata> startsOf(String topic) {
         return IntStream.range(0, Site.PARTITIONS)
                 .boxed()
                 .collect(
                         Collectors.toMap(index -> new TopicPartition(topic, index), index -> new OffsetAndMetadata(0)));
-    }
-
-    private static Invocation run(Site site, String command) throws Exception {
-        return Invocation.of((command + " --timeout 60s --bootstrap " + site.servers).split(" ", -1));
     }
 }

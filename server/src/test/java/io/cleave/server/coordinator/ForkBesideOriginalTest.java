@@ -1,6 +1,7 @@
 package io.cleave.server.coordinator;
 
 import static io.cleave.server.store.LocalEnsemble.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,7 +20,10 @@ import io.cleave.server.store.StoreSession;
 import io.cleave.server.store.StoreTrust;
 import io.cleave.server.store.Witnesses;
 import io.cleave.server.store.member.StoreFork;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,7 +58,24 @@ class ForkBesideOriginalTest {
         }
     }
 
-    private void assertForkIsRefused(Candidates candidates, boolean aNodeVouches) {
+    @Test
+    void aRunningCoordinatorMakesThatCheck() {
+        PrintStream usual = System.err;
+        ByteArrayOutputStream logged = new ByteArrayOutputStream();
+        try (Candidates candidates = new Candidates(folder)) {
+            StoreSession original = originalWithLease(candidates, true);
+            System.setErr(new PrintStream(logged, true, UTF_8));
+            candidates.keep(CoordinatorRole.start(fork(candidates, folder.resolve("fork"))));
+
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> logged.toString(UTF_8).contains("data.dir was forked"));
+            assertThat(original.clustersInStore()).hasSize(1).doesNotContain("staging");
+        } finally {
+            System.setErr(usual);
+        }
+    }
+
+    private static StoreSession originalWithLease(Candidates candidates, boolean aNodeVouches) {
         try (CoordinatorRole founder = CoordinatorRole.start(candidates.process(0, Map.of()))) {
             await().until(() -> founder.table().version() > 0);
         }
@@ -65,6 +86,11 @@ class ForkBesideOriginalTest {
         if (aNodeVouches) {
             Witnesses.open(original, record).add(new Witness(1, true), record);
         }
+        return original;
+    }
+
+    private void assertForkIsRefused(Candidates candidates, boolean aNodeVouches) {
+        StoreSession original = originalWithLease(candidates, aNodeVouches);
         ProcessContext fork = fork(candidates, folder.resolve("fork"));
         Takeover takeover = new Takeover(fork, false);
 
