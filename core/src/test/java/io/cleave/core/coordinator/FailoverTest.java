@@ -47,6 +47,18 @@ class FailoverTest {
     }
 
     @Test
+    void anEvictedOwnerCountsAsAWriterUntilItsLogIsClosed() {
+        stage.bookiesAnswer = false;
+        silence(0);
+        stage.run(20_000);
+        long version = stage.table.version();
+        assertThat(stage.overview().allWhoCanWriteKnow(version)).isFalse();
+        stage.bookiesAnswer = true;
+        stage.run(2000);
+        assertThat(stage.overview().allWhoCanWriteKnow(version)).isTrue();
+    }
+
+    @Test
     void thereAreFewHeirsAndTheHotPartitionGoesToALightOne() {
         stage.heat.putAll(Map.of(0L, 40_000.0, 1L, 900.0, 2L, 800.0, 3L, 700.0, 5L, 600.0));
         List<Partition> estate = stage.ownedBy(0);

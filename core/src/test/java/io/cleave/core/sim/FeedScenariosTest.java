@@ -24,8 +24,11 @@ import io.cleave.core.topic.settings.TopicSettings;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -106,6 +109,25 @@ class FeedScenariosTest {
             s.world.runFor(3 * SECOND);
             return clients.read();
         }
+    }
+
+    @Test
+    void slowAnswersOnlyDelayTheFeed() {
+        Family.run(f -> {
+            Set<SimulatedNetwork.Packet> delayed = Collections.newSetFromMap(new IdentityHashMap<>());
+            f.s.wire.drop(packet -> {
+                boolean delays = packet.message() instanceof Carried.Replies && delayed.add(packet);
+                if (delays) {
+                    f.s.world.after(3 * SECOND, () -> f.s.wire.send(packet));
+                }
+                return delays;
+            });
+            for (int records = 1; records <= 3; records++) {
+                f.append();
+                f.s.world.runFor(40 * SECOND);
+                assertThat(f.clients.read()).hasSize(records);
+            }
+        });
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -40,7 +41,7 @@ final class Site implements AutoCloseable {
     }
 
     void create(String topic, Map<String, String> settings) throws InterruptedException, ExecutionException {
-        admin.createTopics(List.of(new NewTopic(topic, PARTITIONS, (short) 3).configs(settings)))
+        admin.createTopics(List.of(new NewTopic(topic, Optional.of(PARTITIONS), Optional.empty()).configs(settings)))
                 .all()
                 .get();
     }

@@ -6,7 +6,6 @@ import io.cleave.core.coordinator.state.Overview;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.table.Family;
-import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
 import io.cleave.server.admin.api.AdminException;
 import io.cleave.server.admin.api.FamilyRemoval;
@@ -62,19 +61,13 @@ final class FamilyApi {
             if (table.families().stream().anyMatch(family -> family.feed().equals(Optional.of(feed)))) {
                 declaredBy = Math.min(declaredBy, table.version());
             }
-            long oldest = table.members().stream()
-                    .filter(Member::live)
-                    .map(member -> overview.nodes().get(member.id()))
-                    .mapToLong(report -> report == null ? 0 : report.tableVersion())
-                    .min()
-                    .orElse(table.version());
-            if (oldest >= declaredBy) {
+            if (declaredBy <= table.version() && overview.allWhoCanWriteKnow(declaredBy)) {
                 return;
             }
             LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
         }
         throw AdminException.unavailable(
-                "the feed is declared, but not every node has heard of it yet; repeat the request");
+                "the feed is declared, but a node that hasn't heard of it may still serve; repeat the request, or see 'cleave status'");
     }
 
     private static Optional<Family.Feed> feedOf(FamilyView order) {

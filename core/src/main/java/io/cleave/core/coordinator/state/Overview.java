@@ -2,6 +2,7 @@ package io.cleave.core.coordinator.state;
 
 import io.cleave.core.load.Heaviest;
 import io.cleave.core.protocol.Control;
+import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.TopicMemory;
 import java.util.List;
@@ -29,6 +30,15 @@ public record Overview(
         Expiry expiry) {
     /** People are shown no more of {@code waitingFor} than this. */
     public static final int WAITS_NAMED = 8;
+
+    /** An evicted owner hears nothing, but can acknowledge changes until its log is closed. */
+    public boolean allWhoCanWriteKnow(long tableVersion) {
+        return table.evicted().isEmpty()
+                && table.members().stream()
+                        .filter(Member::live)
+                        .map(member -> nodes.get(member.id()))
+                        .allMatch(report -> report != null && report.tableVersion() >= tableVersion);
+    }
 
     /** What the policy made of the cluster when it last looked, and, oldest first, what it has done in this term. */
     public record Reasoning(List<String> reasons, List<Deed> deeds) {}

@@ -26,7 +26,7 @@ public final class Courier<E, R> {
     /** Whatever has waited for longer shows in the status. */
     public static final long WORRYING_WAIT_NANOS = Duration.ofSeconds(10).toNanos();
 
-    private static final long TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
+    private static final int MAX_OVERDUE = 1024;
     private static final long FIRST_PAUSE_NANOS = Duration.ofMillis(1).toNanos();
     private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(50).toNanos();
 
@@ -72,15 +72,21 @@ public final class Courier<E, R> {
         }
     }
 
+    private record Timing(Incarnation owner, long sentAtNanos, long allowedNanos) {
+        long untilNanos() {
+            return sentAtNanos + allowedNanos;
+        }
+    }
+
     private final class Sent {
         final Link link;
         final List<Trip<E, R>> trips;
-        final long untilNanos;
+        final Timing timing;
 
-        Sent(Link link, List<Trip<E, R>> trips, long untilNanos) {
+        Sent(Link link, List<Trip<E, R>> trips, Timing timing) {
             this.link = link;
             this.trips = trips;
-            this.untilNanos = untilNanos;
+            this.timing = timing;
         }
     }
 
@@ -92,6 +98,10 @@ public final class Courier<E, R> {
     /** By id, oldest first. */
     private final Map<Long, Sent> sent = new LinkedHashMap<>();
 
+    /** Of the latest messages that were given up, whose answers still say how slow their owners are. */
+    private final Map<Long, Timing> overdue = new LinkedHashMap<>();
+
+    private final Patience patience = new Patience();
     private List<Trip<E, R>> paused = new ArrayList<>();
     private long pauseNanos = FIRST_PAUSE_NANOS;
     private long resumeAtNanos;
@@ -135,6 +145,11 @@ public final class Courier<E, R> {
 
     public void receive(long id, List<R> replies) {
         Sent message = sent.get(id);
+        Timing timing = message == null ? overdue.remove(id) : message.timing;
+        if (timing != null) {
+            long now = environment.clock().nanos();
+            patience.answered(timing.owner(), now - timing.sentAtNanos(), timing.allowedNanos(), now);
+        }
         if (message == null || message.trips.size() != replies.size()) {
             return;
         }
@@ -156,15 +171,19 @@ public final class Courier<E, R> {
         if (links.isEmpty() && paused.isEmpty()) {
             return Long.MAX_VALUE;
         }
-        sent.values().removeIf(message -> message.untilNanos <= nowNanos && giveUp(message));
+        sent.entrySet()
+                .removeIf(message -> message.getValue().timing.untilNanos() <= nowNanos
+                        && timeOut(message.getKey(), message.getValue()));
         if (resumeAtNanos <= nowNanos) {
             resume();
         }
         links.values().forEach(link -> send(link, nowNanos));
         links.values().removeIf(link -> link.unanswered == 0);
-        long timeoutAtNanos =
-                sent.isEmpty() ? Long.MAX_VALUE : sent.values().iterator().next().untilNanos;
-        return Math.min(timeoutAtNanos, paused.isEmpty() ? Long.MAX_VALUE : resumeAtNanos);
+        long dueAtNanos = paused.isEmpty() ? Long.MAX_VALUE : resumeAtNanos;
+        for (Sent message : sent.values()) {
+            dueAtNanos = Math.min(dueAtNanos, message.timing.untilNanos());
+        }
+        return dueAtNanos;
     }
 
     /** @param subject names an errand and its like, in the plural */
@@ -182,7 +201,7 @@ public final class Courier<E, R> {
     }
 
     private boolean isRepeating(long nowNanos) {
-        return nowNanos - resumeAtNanos < 4 * TIMEOUT_NANOS;
+        return nowNanos - resumeAtNanos < 4 * Patience.USUAL_NANOS;
     }
 
     private void send(Link link, long nowNanos) {
@@ -206,10 +225,20 @@ public final class Courier<E, R> {
             }
             if (!trips.isEmpty()) {
                 link.unanswered++;
-                sent.put(++lastId, new Sent(link, trips, nowNanos + TIMEOUT_NANOS));
+                sent.put(
+                        ++lastId,
+                        new Sent(link, trips, new Timing(link.owner, nowNanos, patience.with(link.owner, nowNanos))));
                 environment.network().send(member.info().peer(), kind.message.apply(lastId, errands));
             }
         }
+    }
+
+    private boolean timeOut(long id, Sent message) {
+        overdue.put(id, message.timing);
+        if (overdue.size() > MAX_OVERDUE) {
+            overdue.remove(overdue.keySet().iterator().next());
+        }
+        return giveUp(message);
     }
 
     private boolean giveUp(Sent message) {
