@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cleave.lab.Needs;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
+import io.cleave.server.config.Setting;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -30,7 +31,8 @@ class MigrationIT {
         Needs.interop();
         try (RealKafka kafka = new RealKafka(folder.resolve("kafka"), "");
                 LocalCluster cluster = LocalCluster.start(
-                        folder.resolve("cleave"), ClusterSpec.ofAllRoles().withPartitions(3));
+                        folder.resolve("cleave"),
+                        ClusterSpec.ofAllRoles().withPartitions(3).with(Setting.NODE_TIMEOUT, "10m"));
                 Site old = new Site(kafka.servers());
                 Site cleave = new Site(cluster.bootstrapServers())) {
             Map<TopicPartition, OffsetAndMetadata> committed = fill(old);

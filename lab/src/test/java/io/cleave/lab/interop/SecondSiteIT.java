@@ -9,6 +9,7 @@ import io.cleave.lab.Needs;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.lab.command.Invocation;
+import io.cleave.server.config.Setting;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +37,7 @@ class SecondSiteIT {
     @Test
     void everyTopicIsCopiedOrReported_andAMovedGroupSkipsNothing() throws Exception {
         Needs.interop();
-        ClusterSpec spec = ClusterSpec.ofAllRoles().withPartitions(3);
+        ClusterSpec spec = ClusterSpec.ofAllRoles().withPartitions(3).with(Setting.NODE_TIMEOUT, "10m");
         try (LocalCluster first = LocalCluster.start(folder.resolve("main"), spec);
                 LocalCluster second = LocalCluster.start(folder.resolve("standby"), spec);
                 Site main = new Site(first.bootstrapServers());
