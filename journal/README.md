@@ -51,8 +51,6 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A confirmed edit of `cleanup.policy` is dropped beside another](bugs/concurrent-policy-edit-lost.md) | open |
 | [Deleted records of a kept topic keep the size limit off](bugs/deleted-kept-records-stop-size-limit.md) | open |
 | [A topic that is no longer kept turns the size limit off](bugs/lapsed-topic-stops-size-limit.md) | open |
-| [A secret that is given in the wrong place can be repeated in the complaint](bugs/complaints-quote-secrets.md) | open |
-| [`cleave mirror check` can call a compacted topic's copy whole after the topic was made anew](bugs/mirror-check-trusts-old-notes.md) | partly fixed |
 | [With a size limit and kept records, regular backups keep the status failing and the disks over the limit](bugs/regular-backups-lift-size-limit.md) | open |
 | [`cleave topic undelete` refuses a long-lived topic whose records are still on disk](bugs/undelete-refuses-long-lived.md) | open |
 | [A home that is cut off from the other nodes keeps its kafkajs clients](bugs/cut-off-home-strands-kafkajs.md) | open |
@@ -82,6 +80,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Splits and failovers wait for half of the nodes after the store restarts or elects](bugs/restarted-store-waits-for-nodes.md) | a limit of the fault model |
 | [A wiped store is seeded again if every process that is asked is empty too](bugs/second-ring-beside-unlisted-nodes.md) | a limit of the fault model |
 | [Two store members that are rolled back together can outvote the one that is right](bugs/two-members-rolled-back.md) | a limit of the fault model |
+| [A secret that is given in the wrong place can be repeated in the complaint](bugs/complaints-quote-secrets.md) | fixed |
+| [`cleave mirror check` can call a compacted topic's copy whole after the topic was made anew](bugs/mirror-check-trusts-old-notes.md) | fixed |
 | [A stored record with millions of headers exhausts a Java reader's heap](bugs/many-headers-exhaust-readers.md) | fixed |
 | [Nodes that are cut off together go on acknowledging after an accepted loss](bugs/cut-off-nodes-outlive-their-epoch.md) | fixed |
 | [An idempotent Sarama or kafkajs producer could never write again to a topic that had forgotten it](bugs/forgotten-sarama-and-kafkajs-fail.md) | fixed |
@@ -495,3 +495,13 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A node whose gossip was always late expired nothing](bugs/late-gossip-stops-expiry.md) | fixed |
 | [A new feed skipped a compacted member's later records](bugs/new-feed-skips-compacted-records.md) | fixed |
 | [A salvaged member's new records missed its feed](bugs/salvaged-member-skips-feed.md) | fixed |
+| [Files as people save them were misread](bugs/comment-becomes-a-zone.md) | fixed |
+| [The console did other things than it showed](bugs/console-does-other-than-shown.md) | fixed |
+| [Deleting a topic fired the alert for lost records](bugs/deleted-topic-alerts-loss.md) | fixed |
+| [The status counted a drained zone](bugs/drained-zone-still-counts.md) | fixed |
+| [A feed was confirmed while an evicted owner still served without knowing of it](bugs/evicted-owner-deletes-before-feed.md) | fixed |
+| [An old record without a key stopped the copying to a second site](bugs/keyless-record-stops-second-site.md) | fixed |
+| [Slow answers stopped carriers and feeds for good](bugs/slow-answers-stop-carrier-and-feed.md) | fixed |
+| [Watching the cluster counted as load](bugs/watching-counts-as-load.md) | fixed |
+| [The rebalancer moved a wide split's children back](bugs/wide-split-is-moved-back.md) | fixed |
+| [The status missed a zone with the store's quorum, and a node without a zone](bugs/zones-go-unnoticed.md) | fixed |
