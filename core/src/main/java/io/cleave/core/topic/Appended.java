@@ -10,6 +10,9 @@ package io.cleave.core.topic;
 public record Appended(Outcome outcome, long offset, String twin, long appendTime, int addedByCopies) {
     public static final long NO_TIME = -1;
 
+    /** The batch may have been stored before, and its stock producer must not send it again under other numbers. */
+    public static final Appended UNPROVABLE_RETRY = new Appended(Outcome.UNKNOWN_PRODUCER, -2);
+
     public Appended(Outcome outcome, long offset, String twin, long appendTime) {
         this(outcome, offset, twin, appendTime, 0);
     }

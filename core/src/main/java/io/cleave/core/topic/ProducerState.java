@@ -14,7 +14,7 @@ final class ProducerState {
     /** Sequence numbers wrap from the largest int to 0. */
     private static final int SEQUENCE_MASK = Integer.MAX_VALUE;
 
-    private static final long MEMORY_SECONDS = Duration.ofDays(1).toSeconds();
+    static final long MEMORY_SECONDS = Duration.ofDays(1).toSeconds();
     private static final long MINUTE_NANOS = Duration.ofMinutes(1).toNanos();
     private static final long WATCH_MINUTES = 60;
     private static final long WATCH_MINUTES_IN_A_CROWD = Append.SURELY_REMEMBERED.toMinutes() + 1;

@@ -455,6 +455,10 @@ public final class Topic implements RingItem {
         edge.fold(position);
     }
 
+    public boolean mayRepeatWhatACrowdPushedOut(Append append, long wallMillis) {
+        return TopicProducers.mayRepeatWhatACrowdPushedOut(this, append, wallMillis);
+    }
+
     /** Says whether it forgot any. The topic must then be written whole, so that a replay forgets the same ones. */
     public boolean forgetIdleProducers(long wallMillis, long nowNanos) {
         return TopicProducers.forgetIdle(this, wallMillis, nowNanos);

@@ -60,6 +60,22 @@ final class TopicProducers {
                 : producers[known].answerWithoutStoring(append);
     }
 
+    /**
+     * Whether a stock producer's batch may repeat one that the topic has forgotten sooner than Kafka would have, to make room in a crowd.
+     * Any refusal that the producer recovers from would have it stored again under other numbers.
+     */
+    static boolean mayRepeatWhatACrowdPushedOut(Topic topic, Append append, long wallMillis) {
+        long doubtedThroughSeconds = topic.forgottenThroughSeconds + SKEW_SECONDS;
+        return topic.hasForgotten()
+                && append.producer() != Append.NO_PRODUCER
+                && append.digest() != Append.NO_DIGEST
+                && append.transaction() == null
+                && Math.abs(wallMillis / 1000 - topic.forgottenThroughSeconds) <= ProducerState.MEMORY_SECONDS
+                && append.maxTimestamp() / 1000 <= doubtedThroughSeconds
+                && ProducerIds.issuedAtMillis(append.producer(), wallMillis) / 1000 <= doubtedThroughSeconds
+                && indexOf(topic.producers, append.producer()) < 0;
+    }
+
     /** Says whether it forgot any. */
     static boolean forgetIdle(Topic topic, long wallMillis, long nowNanos) {
         ProducerState[] producers = topic.producers;

@@ -2,10 +2,13 @@ package io.cleave.core.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.ProducerIds;
 import io.cleave.core.topic.TopicMemory;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -100,6 +103,37 @@ class ProducerMemoryTest {
             }
             assertThat(start(s, crowded, FLOOD, 1)).containsOnly(Outcome.TOO_MANY_PRODUCERS);
         });
+    }
+
+    @Test
+    void noStockProducersRetryIsStoredAgainAfterACrowdHasPushedItOut() {
+        Scenario.idle(0, null, ClusterShape.plain(), s -> {
+            long then = s.ownerOf("t").wallMillis();
+            long producer = ProducerIds.issuedAt(then, -1);
+            assertThat(append(s, stockBatch(producer, 0, 0, then)).outcome()).isEqualTo(Outcome.OK);
+            assertThat(start(s, "t", 0, 10_000)).endsWith(Outcome.TOO_MANY_PRODUCERS);
+            s.world.runFor(Append.SURELY_REMEMBERED.plus(Duration.ofMinutes(2)).toNanos());
+            start(s, "t", 10_000, 1);
+            loseOwnerOf(s, "t");
+            long now = s.ownerOf("t").wallMillis();
+
+            // Java renumbers its retry, and the others number on.
+            assertThat(List.of(
+                            stockBatch(producer, 1, 0, then),
+                            stockBatch(producer, 0, 1, then).resuming()))
+                    .allMatch(retry -> append(s, retry).equals(Appended.UNPROVABLE_RETRY));
+            assertThat(List.of(stockBatch(producer, 1, 0, now), stockBatch(ProducerIds.issuedAt(now, -1), 1, 0, then)))
+                    .allMatch(fresh -> append(s, fresh).outcome() == Outcome.OK);
+        });
+    }
+
+    private static Append stockBatch(long producer, int epoch, int sequence, long timestamp) {
+        return new Append(
+                PartitionRef.named("t"), true, producer, epoch, sequence, 1, timestamp, 11, ByteBuffer.allocate(8));
+    }
+
+    private static Appended append(Scenario s, Append batch) {
+        return s.appendAll(s.ownerOf("t"), List.of(batch)).get(0);
     }
 
     private static void loseOwnerOf(Scenario s, String topic) {

@@ -237,6 +237,9 @@ public final class RequestHandler {
         if (!isRepeat(instead) && !append.hasKeys() && topic.settings().compacts()) {
             return Appended.without(Outcome.KEY_MISSING);
         }
+        if (topic.mayRepeatWhatACrowdPushedOut(append, nowMillis)) {
+            return Appended.UNPROVABLE_RETRY;
+        }
         if (instead == null && topic.wouldGainProducer(append) && !memory.admitsNewcomerTo(topic)) {
             instead = Appended.without(Outcome.TOO_MANY_PRODUCERS);
         }

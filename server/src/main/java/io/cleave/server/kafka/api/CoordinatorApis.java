@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.api;
 
+import io.cleave.core.topic.ProducerIds;
 import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import java.security.SecureRandom;
@@ -23,7 +24,8 @@ public final class CoordinatorApis {
         if (request.parse(new InitProducerIdRequestData()).transactionalId() != null) {
             request.answer(refusal(Errors.UNSUPPORTED_VERSION));
         } else {
-            request.answer(new InitProducerIdResponseData().setProducerId(RANDOM.nextLong() >>> 1));
+            request.answer(new InitProducerIdResponseData()
+                    .setProducerId(ProducerIds.issuedAt(System.currentTimeMillis(), RANDOM.nextLong())));
         }
     }
 

@@ -10,8 +10,8 @@ import java.util.Map;
  *
  * <p>librdkafka answers that error by stopping for good, or by renumbering all its unacknowledged batches, of which one may be
  * stored already. Most gaps are passing: the batch before was refused here or at a former owner, and is about to come again. So a
- * gap is reported only once the producer has shown that it won't fill it, by sending the same batch three times with no refusal of
- * an earlier one in between. Until then the batch is sent back as if to the wrong node. Whatever this class forgets only delays the
+ * gap is reported only once the producer has shown that it won't fill it, by sending the same batch three times with no other
+ * answer in between. Until then the batch is sent back as if to the wrong node. Whatever this class forgets only delays the
  * report.
  */
 final class GapReports {
@@ -32,7 +32,7 @@ final class GapReports {
         if (append.producer() == Append.NO_PRODUCER) {
             return outcome;
         }
-        if (outcome == Outcome.NOT_OWNER || outcome == Outcome.DISK_FULL || outcome == Outcome.FEED_LAGS) {
+        if (outcome != Outcome.OUT_OF_SEQUENCE) {
             startAfresh(append);
         }
         return outcome == Outcome.OUT_OF_SEQUENCE && !insists(append) ? Outcome.NOT_OWNER : outcome;

@@ -359,6 +359,9 @@ public final class ProduceApi {
                     && InternalTopics.include(append.partition().topic())) {
                 return InternalTopics.NOT_CREATED;
             }
+            if (result.equals(Appended.UNPROVABLE_RETRY)) {
+                return UnknownProducerErrors.UNPROVABLE_RETRY;
+            }
             if (kind.resumes() && resumptions.sendsBack(append, result.outcome(), request.arrivedAtNanos())) {
                 return request.tags().isFromGateway() ? BACK_THROUGH_GATEWAY : Refusal.NOT_OWNER;
             }

@@ -7,6 +7,7 @@ import io.cleave.server.kafka.common.Refusal;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,12 @@ import org.jspecify.annotations.Nullable;
  * batch which this node refused is answered as any other gap is, and is sent again behind that one.
  */
 final class UnknownProducerErrors {
+    /** No client repeats a batch after this error, and it doesn't claim that the batch is unstored. */
+    static final Refusal UNPROVABLE_RETRY = new Refusal(
+            Errors.UNKNOWN_SERVER_ERROR,
+            "the topic has so many producers that it has forgotten some, and records this old may be stored already."
+                    + " They weren't stored now. If they are new, send them with a new producer");
+
     private static final int BATCHES_KEPT = 65_536;
 
     /** Batches that are pipelined behind a refused one come within moments. */

@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class UnknownProducerErrorsTest {
     private static final List<Errors> UNTIL_TOLD =
@@ -62,10 +64,11 @@ class UnknownProducerErrorsTest {
         }
     }
 
-    @Test
-    void aProducerThatKeepsTryingToFillTheGapIsNeverToldOfIt() {
+    @ParameterizedTest
+    @EnumSource(names = {"DISK_FULL", "UNKNOWN", "TOO_MANY_PRODUCERS", "PENDING", "OK"})
+    void aProducerThatKeepsTryingToFillTheGapIsNeverToldOfIt(Outcome ofEarlierBatch) {
         for (int round = 0; round < 10; round++) {
-            answer(6, Outcome.DISK_FULL);
+            answer(6, ofEarlierBatch);
             assertThat(answer(7, Outcome.OUT_OF_SEQUENCE)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
         }
     }
