@@ -1,4 +1,4 @@
-// Sends all the values of each line's "TOPIC VALUE..." at once through kafkajs's default producer, and answers "sent" or "failed".
+// A wide sender, as ../README.md describes it, on kafkajs.
 const readline = require("readline");
 const { Kafka, logLevel } = require("kafkajs");
 
@@ -8,6 +8,6 @@ producer.connect().then(async () => {
   for await (const line of readline.createInterface({ input: process.stdin })) {
     const [topic, ...values] = line.split(" ");
     const send = producer.send({ topic, messages: values.map((value) => ({ key: value, value })) });
-    console.log(await send.then(() => "sent").catch(() => "failed"));
+    console.log(await send.then(() => values.join(" ")).catch(() => ""));
   }
 });

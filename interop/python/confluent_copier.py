@@ -16,7 +16,16 @@ def write(record: Message) -> bool:
     return errors == [None]
 
 
+def has_fetched_everywhere() -> bool:
+    ends = [consumer.get_watermark_offsets(partition, cached=True)[1] for partition in consumer.assignment()]
+    return bool(ends) and all(end >= 0 for end in ends)
+
+
+has_begun = False
 while True:
+    if not has_begun and has_fetched_everywhere():
+        has_begun = True
+        print("begun", flush=True)
     record = consumer.poll(1)
     if record is None:
         continue

@@ -33,6 +33,11 @@ record Copier(Library library, Via via, String group, String target, Process pro
                 .toList();
     }
 
+    /** Only one whose client commits no position before it has read a record says so. */
+    boolean saysItHasBegun() throws IOException {
+        return Files.readAllLines(output).contains("begun");
+    }
+
     boolean mayRebalance() {
         return via == Via.NODES && library.rejoinsAtANewCoordinator();
     }

@@ -3,6 +3,8 @@ package io.cleave.lab.interop;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import io.cleave.lab.Needs;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
@@ -15,6 +17,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -22,24 +25,37 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** kafkajs and Sarama, connected directly and with their default settings, while partitions and groups move and nodes are killed. */
+/** Every supported client, connected directly and with its default settings, while partitions and groups move and nodes are killed. */
 class HomeNodeIT {
     private static final int NODES = 4;
     private static final String QUIET = "quiet";
     private static final String WIDE = "wide";
     private static final int PARTITIONS = 24;
+    private static final int RECORDS_AT_ONCE = 100;
     private static final Duration TIMEOUT = Stock.TIMEOUT.multipliedBy(3);
 
-    /** Each is the only record of its partition, so nothing has been committed there before it. */
+    /** Each is the first record that consumers get from its partition, so nothing has been committed there before it. */
     private final List<String> firstRecords = new ArrayList<>();
 
+    private final Map<TopicPartition, Long> ends = new HashMap<>();
     private final List<String> confirmed = new ArrayList<>();
+    private final List<Copier> copiers = new ArrayList<>();
+    private Map<Library, Program> senders = Map.of();
     private int sends;
+
+    @AfterEach
+    void stopClients() throws IOException {
+        copiers.forEach(Copier::close);
+        for (Program sender : senders.values()) {
+            sender.close();
+        }
+    }
 
     @Test
     @Timeout(600)
@@ -47,56 +63,65 @@ class HomeNodeIT {
         Needs.interop();
         var spec = ClusterSpec.ofNodes(NODES).withStoreMembers(1).withPartitions(NODES);
         try (Stock stock = new Stock(LocalCluster.start(folder.resolve("cluster"), spec));
-                Admin admin = stock.admin()) {
+                Admin admin = stock.admin();
+                var producer = stock.producer(Map.of())) {
             admin.createTopics(List.of(
                             new NewTopic(QUIET, PARTITIONS, (short) 3), new NewTopic(WIDE, PARTITIONS, (short) 3)))
                     .all()
                     .get();
-            String servers = stock.cluster().bootstrapServers();
-            try (var producer = stock.producer(Map.of());
-                    Program sender = Program.start("node", "kafkajs/wide-sender.js", servers);
-                    Copier kafkajs = Copier.start(Library.KAFKAJS, Via.NODES, servers, "js", QUIET, "js-copy", folder);
-                    Copier sarama = Copier.start(Library.SARAMA, Via.NODES, servers, "go", QUIET, "go-copy", folder)) {
-                List<Copier> copiers = List.of(kafkajs, sarama);
-                for (Copier copier : copiers) {
-                    await(copier + " has begun")
-                            .atMost(TIMEOUT)
-                            .until(() -> offsetsOf(admin, copier).size() == PARTITIONS);
-                }
-                assertThat(sendWidely(sender)).isTrue();
-
-                for (String name : oneNameInEachRoutingPartition(stock)) {
-                    stock.move(name);
-                    writeFirstRecord(producer);
-                    assertThat(sendWidely(sender)).isTrue();
-                }
-                stock.cutOver(stock.splitUpToCutover(WIDE));
-                writeFirstRecord(producer);
-                assertThat(sendWidely(sender)).isTrue();
-
-                assertThat(stored(stock)).containsExactlyInAnyOrderElementsOf(confirmed);
-                for (Copier copier : copiers) {
-                    awaitCommits(admin, copier);
-                    assertThat(copier.read()).as("%s", copier).containsExactlyInAnyOrderElementsOf(firstRecords);
-                }
-
-                // One of them is each client's home.
-                for (var node : List.copyOf(stock.cluster().nodes())) {
-                    node.kill();
-                    writeFirstRecord(producer);
-                    sendWidely(sender);
-                    node.start();
-                    stock.cluster().awaitServing();
-                    writeFirstRecord(producer);
-                }
-
-                await().atMost(TIMEOUT).until(() -> sendWidely(sender));
-                assertThat(stored(stock)).containsAll(confirmed);
-                for (Copier copier : copiers) {
-                    awaitCommits(admin, copier);
-                    assertThat(copier.read()).as("%s", copier).containsAll(firstRecords);
-                }
+            // An empty partition's starting point is found in another way.
+            for (int partition = 0; partition < PARTITIONS; partition += 2) {
+                producer.send(new ProducerRecord<>(QUIET, partition, "key", "old"))
+                        .get();
             }
+            startClients(stock.cluster().bootstrapServers(), admin, folder);
+            assertThat(sendWidely()).isEmpty();
+
+            for (String name : oneNameInEachRoutingPartition(stock)) {
+                stock.move(name);
+                writeFirstRecord(producer);
+                assertThat(sendWidely()).as("only one never retries").isSubsetOf(Library.KAFKA_PYTHON);
+            }
+            stock.cutOver(stock.splitUpToCutover(WIDE));
+            writeFirstRecord(producer);
+            assertThat(sendWidely()).isSubsetOf(Library.KAFKA_PYTHON);
+
+            assertThat(stored(stock).stream().sorted())
+                    .containsExactlyElementsOf(confirmed.stream().sorted().toList());
+            for (Copier copier : copiers) {
+                awaitCommits(admin, copier);
+                assertThat(copier.read()).as("%s", copier).containsExactlyInAnyOrderElementsOf(firstRecords);
+            }
+
+            // Among them is each client's home or coordinator.
+            for (var node : List.copyOf(stock.cluster().nodes())) {
+                node.kill();
+                writeFirstRecord(producer);
+                sendWidely();
+                node.start();
+                stock.cluster().awaitServing();
+                writeFirstRecord(producer);
+            }
+
+            await().atMost(TIMEOUT).until(() -> sendWidely().isEmpty());
+            assertThat(stored(stock)).containsAll(confirmed);
+            for (Copier copier : copiers) {
+                awaitCommits(admin, copier);
+                assertThat(copier.read()).as("%s", copier).hasSameElementsAs(firstRecords);
+            }
+        }
+    }
+
+    private void startClients(String servers, Admin admin, Path folder) throws IOException {
+        senders = Program.wideSenders(servers);
+        for (Library library : Library.values()) {
+            copiers.add(Copier.start(library, Via.NODES, servers, library.name(), QUIET, library + "-copy", folder));
+        }
+        for (Copier copier : copiers) {
+            await(copier + " has begun")
+                    .atMost(TIMEOUT)
+                    .until(() ->
+                            copier.saysItHasBegun() || offsetsOf(admin, copier).size() == PARTITIONS);
         }
     }
 
@@ -108,34 +133,48 @@ class HomeNodeIT {
         return names.values();
     }
 
-    private boolean sendWidely(Program sender) throws IOException {
-        int send = sends++;
-        List<String> values =
-                IntStream.range(0, 100).mapToObj(i -> send + "-" + i).toList();
-        return sender.order(WIDE + " " + String.join(" ", values)).equals("sent") && confirmed.addAll(values);
+    /** Returns those that didn't have every record confirmed. */
+    private List<Library> sendWidely() throws IOException {
+        for (Program sender : senders.values()) {
+            int send = sends++;
+            sender.tell(IntStream.range(0, RECORDS_AT_ONCE)
+                    .mapToObj(i -> send + "-" + i)
+                    .collect(Collectors.joining(" ", WIDE + " ", "")));
+        }
+        List<Library> failed = new ArrayList<>();
+        for (var sender : senders.entrySet()) {
+            List<String> values = Splitter.on(' ')
+                    .omitEmptyStrings()
+                    .splitToList(sender.getValue().answer());
+            confirmed.addAll(values);
+            if (values.size() < RECORDS_AT_ONCE) {
+                failed.add(sender.getKey());
+            }
+        }
+        return failed;
     }
 
     private void writeFirstRecord(KafkaProducer<String, String> producer) throws Exception {
         String value = "first-" + firstRecords.size();
-        producer.send(new ProducerRecord<>(QUIET, firstRecords.size(), "key", value))
+        var stored = producer.send(new ProducerRecord<>(QUIET, firstRecords.size(), "key", value))
                 .get();
+        ends.put(new TopicPartition(QUIET, stored.partition()), stored.offset() + 1);
         firstRecords.add(value);
     }
 
     private void awaitCommits(Admin admin, Copier copier) {
         await(copier.toString())
                 .atMost(TIMEOUT)
-                .until(() -> offsetsOf(admin, copier).stream()
-                                .mapToLong(OffsetAndMetadata::offset)
-                                .sum()
-                        == firstRecords.size());
+                .until(() -> offsetsOf(admin, copier).entrySet().containsAll(ends.entrySet())
+                        && copier.read().containsAll(firstRecords));
     }
 
-    private static Collection<OffsetAndMetadata> offsetsOf(Admin admin, Copier copier) throws Exception {
-        return admin.listConsumerGroupOffsets(copier.group())
-                .partitionsToOffsetAndMetadata()
-                .get()
-                .values();
+    private static Map<TopicPartition, Long> offsetsOf(Admin admin, Copier copier) throws Exception {
+        return Maps.transformValues(
+                admin.listConsumerGroupOffsets(copier.group())
+                        .partitionsToOffsetAndMetadata()
+                        .get(),
+                OffsetAndMetadata::offset);
     }
 
     private static List<String> stored(Stock stock) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 
 /** A running program of {@code interop/}. One that takes orders answers each line with a line. */
 record Program(Process process, Path errors) implements AutoCloseable {
@@ -28,8 +29,28 @@ record Program(Process process, Path errors) implements AutoCloseable {
         return start(Needs.interop() + "/sarama/target/sender", servers);
     }
 
+    /** The console's producer is Java's. */
+    static Map<Library, Program> wideSenders(String servers) throws IOException {
+        return Map.of(
+                Library.JAVA, start("./run-java", "kafka", "io.cleave.interop.WideSender", servers),
+                Library.SPRING,
+                        start("./run-java", "spring", "kafka/src/main/java/io/cleave/interop/WideSender.java", servers),
+                Library.CONFLUENT_KAFKA, start(Needs.PYTHON, "python/wide_sender.py", "confluent", servers),
+                Library.KAFKA_PYTHON, start(Needs.PYTHON, "python/wide_sender.py", "kafka-python", servers),
+                Library.KAFKAJS, start("node", "kafkajs/wide-sender.js", servers),
+                Library.SARAMA, start(Needs.interop() + "/sarama/target/wide-sender", servers));
+    }
+
     String order(String line) throws IOException {
+        tell(line);
+        return answer();
+    }
+
+    void tell(String line) throws IOException {
         process.outputWriter().append(line).append('\n').flush();
+    }
+
+    String answer() throws IOException {
         String answer = process.inputReader().readLine();
         if (answer == null) {
             throw failure();
