@@ -28,4 +28,25 @@ At first the inner gateway also failed the appends for a slow owner when its mem
 sync, its question for the end and its first fetch. Two simpler rules were rejected. Storing the end when it is asked for would make a Sarama that begins at the oldest record skip everything, since it asks for both ends.
 Answering a later question for the end with the earlier end would be a stale answer.
 
-**What it costs.** One more hop for these clients, whose speed wasn't measured. A consumer that never commits reads again from its starting point after a rebalance.
+**Starting points, the second design.** The first took any fetch from the end for the member's, also on another connection, and [made groups skip their whole topic](bugs/oldest-group-starts-at-end.md). It also [needed the sync on that connection](bugs/sarama-skips-after-home-change.md).
+A wrong point is Cleave's own doing and skips everything, while a missing one leaves the client as it is on Kafka. So every doubt now gives none.
+
+| option | verdict |
+| --- | --- |
+| Store the first end unseen, and answer the member's later questions for the end with it. | It needs no guess at what the client wants. But a handler that asks for the end to know when it has caught up would get a stale answer. |
+| Store the start when in doubt. | A consumer of the end would read the whole topic after a rejoin. |
+| Show the home under one broker id, so that Sarama has one connection for everything. | By its source, kafkajs loses its coordinator whenever that id changes its address. |
+| Store at the first fetch, and take it back if another comes from the start. | The point stays wrong if the member never fetches. |
+| **Use only the member's connection, and wait until its session has outlived its own first fetch.** | Chosen, as `Beginnings`. Recognising kafkajs only makes it sooner. |
+
+No rule can be exact for Sarama. A member that wants the start but has paused a partition sends nothing for it. If a reader of the end on the same client moves to this connection just then, the bytes are those of a member that wants the end.
+That point is taken back if the member fetches within five minutes. The price of the wait is that a home which fails in the first 4 s of a group's life leaves no point in partitions with records.
+
+A client asks for its leaders and its coordinator at different moments. If its home changes in between, neither node would see it begin, so the former home sends a member on when a session begins (`SessionStarts`).
+
+**A home that is cut off** [sends its clients away](bugs/cut-off-home-strands-kafkajs.md). Going by the coordinator's silence was rejected, since homes must work without one. Giving way whenever any node is out of reach would
+move every client when a node dies while the coordinator is away, so a home first asks whether another node does better.
+
+**Who gets a home** was first decided by the versions of the two tested releases. It is now every unnamed client in the range of versions that Sarama's source can send. Sarama's later releases were read, and not run.
+
+**What it costs.** One more hop for these clients, whose speed wasn't measured. A consumer that never commits reads again from its starting point after a rebalance. A node that has been a home opens up to eight connections a second.

@@ -1,6 +1,6 @@
 # A late commit can raise an offset once the group's record of changes is full
 
-Status: open.
+Status: fixed.
 
 **Found by** the design of [ordering at the owner](../ordering-at-the-owner.md), which names it.
 
@@ -8,9 +8,9 @@ Status: open.
 
 **Cause.** A full record forgets which partitions a connection has committed. `LateRule` then refuses only what would lower an offset, or follows a rewind.
 
-**Why it is open.** No fix was built. Refusing on every such doubt would, by the code, make a job with over 128 committing tasks fail its commits all the time, since each connection would meet its own forgotten entry.
-An exact fix stores each offset's last connection with it.
+**Fix.** The doubt now refuses. That alone would fail every commit of a job with over 128 tasks, since each connection meets its own forgotten entry. So the coordinator remembers, in memory, over which connection each offset was last committed
+(`LastCommitters`), and serves a connection that has had its partitions to itself. Nothing new is stored.
 
-**Tests.** `LateGroupChangesTest.anOvertakenCommitRaisesNoOffsetOnceTheRecordIsFull` is expected to fail.
+**Cost.** In such a group, a commit is refused once, and its connection closed, when it takes a partition over from another connection. Through a gateway that also happens once after the group has changed its owner. Such an offset takes about 100 bytes more of the heap.
 
-Known issue: When over 128 connections commit to one group without being its members, a commit that the network has held up can raise an offset over its client's later one.
+**Tests.** `LateGroupChangesTest.anOvertakenCommitRaisesNoOffsetOnceTheRecordIsFull`, and the one after it.

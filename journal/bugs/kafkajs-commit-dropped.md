@@ -20,6 +20,10 @@ It works the same through a gateway. A client that doesn't wait for those answer
 Closing idle connections at the deletion wasn't built. A gateway doesn't hear of deletions, and kafkajs doesn't name itself, so other clients would lose their connections too.
 A later attempt, by reading only, found no other sign of a commit's age that kafkajs gives. It did find that [a burst could pass for such a pair](burst-passes-for-round-trip.md), which is fixed.
 
-**Tests.** `LateGroupChangesTest.aNewGenerationShowsThatACommitIsYoungerThanTheReturnAndTheDeletion` shows the fix. The last assertion of the test after it is expected to fail.
+**The skip is fixed.** The commit can't be trusted, but the offset 0 is right for either life of the topic. So before kafkajs hears of the refusal, its home or gateway stores that for each partition without an offset.
+It stays when the group has emptied, and it vouches for no later commit. On real processes the next member then read the one record again, and skipped none.
 
-Known issue: If a topic is deleted and created again so quickly that a running kafkajs consumer's group doesn't rebalance, its first commit for the new topic is refused, and kafkajs only logs that. Its next batch's commit succeeds. If it stops before then, the group has no offset there, and the next member starts where its settings say. librdkafka's consumer loses its connection in the same way, and can't rewind for the next 5 s. Wait a few seconds before you create a deleted topic again.
+**Tests.** `LateGroupChangesTest.aNewGenerationShowsThatACommitIsYoungerThanTheReturnAndTheDeletion` shows the first fix. The last assertion of the test after it is expected to fail.
+The next one and `StartingPointsTest.aCommitThatKafkajsWontRepeatLeavesTheTopicsStart` show the second fix.
+
+Known issue: If a topic is deleted and created again so quickly that a running kafkajs consumer's group doesn't rebalance, its first commit for the new topic is refused, and kafkajs only logs that. Its next batch's commit succeeds. If it stops before then, the next member reads that batch again. librdkafka's consumer loses its connection in the same way, and can't rewind for the next 5 s. Wait a few seconds before you create a deleted topic again.

@@ -2,6 +2,7 @@ package io.cleave.gateway;
 
 import io.cleave.client.internal.net.ClientLoop;
 import io.cleave.client.internal.transport.Guest;
+import io.cleave.common.SystemClock;
 import io.cleave.core.Invariant;
 import io.cleave.gateway.api.DeleteRecordsCall;
 import io.cleave.gateway.api.Deletions;
@@ -294,12 +295,18 @@ final class ClientSession implements InnerGateway.Session {
     }
 
     private void fetch(Upstream upstream, KafkaRequest request) {
-        upstream.starters.fetched(deleter().guest().clientKey(), starts, request);
+        if (starts != null) {
+            starts.fetched(request);
+        }
         fetches(upstream).handle(request);
     }
 
     private void listOffsets(Upstream upstream, KafkaRequest request) {
-        forward(upstream, request, new ListOffsetsCall(request).telling(starts(upstream)::told));
+        forward(
+                upstream,
+                request,
+                new ListOffsetsCall(request)
+                        .telling((questions, answer) -> starts(upstream).told(request, questions, answer)));
     }
 
     private void describeCluster(Forwarder forwarder, KafkaRequest request) {
@@ -422,7 +429,10 @@ final class ClientSession implements InnerGateway.Session {
 
     private StartingPoints starts(Upstream upstream) {
         if (starts == null) {
-            starts = new StartingPoints(upstream.starters, deleter().guest().clientKey(), forwarder(upstream));
+            starts = new StartingPoints(
+                    upstream.waitingGroupBytes().shareOf(upstream.principal),
+                    SystemClock.INSTANCE,
+                    forwarder(upstream));
         }
         return starts;
     }

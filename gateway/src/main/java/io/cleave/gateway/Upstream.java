@@ -15,7 +15,6 @@ import io.cleave.gateway.api.TopicLists;
 import io.cleave.gateway.fetch.FetchMemory;
 import io.cleave.gateway.fetch.FetchRouter;
 import io.cleave.gateway.forward.Forwarder;
-import io.cleave.gateway.group.StartingMembers;
 import io.cleave.gateway.produce.AppendRouter;
 import io.cleave.server.audit.AuditLog;
 import io.cleave.server.kafka.memory.MemoryPool;
@@ -58,7 +57,6 @@ final class Upstream implements ClientListener {
 
     final Deletions deletions;
     final TopicLists lists;
-    final StartingMembers starters;
 
     /** The nodes check the token's scope, so here it stands only for its quota, its share of memory and its end. */
     final Principal principal;
@@ -93,7 +91,6 @@ final class Upstream implements ClientListener {
                 : new Principal(nameOf(token), Scope.EVERYTHING, AuditLog.NONE);
         responses = shared.budgets().responses().shareOf(principal);
         fetchMemory = shared.fetchMemory().newShare();
-        starters = new StartingMembers(shared.waitingGroupBytes().shareOf(principal), SystemClock.INSTANCE);
         GatewayOptions options = shared.options();
         Login login = token == null
                 ? null

@@ -88,7 +88,10 @@ final class DirectoryMapper {
                     .setGroup(passed.group())
                     .setMember(passed.member());
         } else if (directory instanceof Directory.WillYouRoute question) {
-            proto.getWillYouRouteBuilder().setId(question.id()).setClient(question.client());
+            proto.getWillYouRouteBuilder()
+                    .setId(question.id())
+                    .setClient(question.client())
+                    .setMustReachPlusOne(question.mustReach() + 1);
         } else if (directory instanceof Directory.RoutingAnswer answer) {
             proto.getRoutingAnswerBuilder().setId(answer.id()).setRoutes(answer.routes());
         } else if (directory instanceof Directory.PassedFetch passed) {
@@ -167,7 +170,9 @@ final class DirectoryMapper {
                         proto.getPassedHeartbeat().getGeneration());
             case WILL_YOU_ROUTE ->
                 new Directory.WillYouRoute(
-                        proto.getWillYouRoute().getId(), proto.getWillYouRoute().getClient());
+                        proto.getWillYouRoute().getId(),
+                        proto.getWillYouRoute().getClient(),
+                        proto.getWillYouRoute().getMustReachPlusOne() - 1);
             case ROUTING_ANSWER ->
                 new Directory.RoutingAnswer(
                         proto.getRoutingAnswer().getId(),

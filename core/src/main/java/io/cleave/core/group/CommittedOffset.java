@@ -17,6 +17,9 @@ public record CommittedOffset(long offset, int leaderEpoch, String metadata, lon
      */
     public static final String STARTING_POINT = "cleave:starting-point";
 
+    /** The same for the start of a topic that was made anew under a reading member. It stays when the group has emptied. */
+    private static final String START_OF_NEW_LIFE = "cleave:new-life";
+
     public CommittedOffset(long offset, int leaderEpoch, String metadata) {
         this(offset, leaderEpoch, metadata.isEmpty() ? "" : metadata, ANY_LIFE);
     }
@@ -25,8 +28,21 @@ public record CommittedOffset(long offset, int leaderEpoch, String metadata, lon
         return metadata.equals(STARTING_POINT);
     }
 
+    boolean isStartOfNewLife() {
+        return metadata.equals(START_OF_NEW_LIFE);
+    }
+
+    CommittedOffset asStartOfNewLife() {
+        return new CommittedOffset(offset, leaderEpoch, START_OF_NEW_LIFE, topicLife);
+    }
+
+    /** No member could be made to skip a record by it, whichever life it was meant for. */
+    boolean isStartingPointAtZero() {
+        return isStartingPoint() && offset == 0;
+    }
+
     CommittedOffset asShown() {
-        return isStartingPoint() ? new CommittedOffset(offset, leaderEpoch, "", topicLife) : this;
+        return isStartingPoint() || isStartOfNewLife() ? new CommittedOffset(offset, leaderEpoch, "", topicLife) : this;
     }
 
     public CommittedOffset inLife(long life) {

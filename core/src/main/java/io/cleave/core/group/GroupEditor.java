@@ -10,6 +10,7 @@ final class GroupEditor {
     final Group group;
     final List<GroupChange> changes = new ArrayList<>();
     final NewLives lives = new NewLives();
+    final LastCommitters committers = new LastCommitters();
 
     /** False until a new group's first change. */
     boolean exists;
@@ -36,6 +37,8 @@ final class GroupEditor {
                     || earlier.committed().topicLife() != put.committed().topicLife()) {
                 lives.note(put.committed().topicLife(), nowNanos);
             }
+        } else if (change instanceof GroupChange.RemoveOffset removal) {
+            committers.forget(removal.key());
         }
         change.applyTo(group);
         changes.add(change);

@@ -81,12 +81,25 @@ final class GroupOrdering {
                 .max(Comparator.naturalOrder())
                 .orElse(Effect.NONE);
         boolean followsItsOwn = rule.record().wasLastChangedOver(rule.attempt().connection(), change);
+        boolean mayMeanOldLife = mayBeForDeletedTopic(commit.offsets(), rule, followsItsOwn);
+        boolean suitsAnyLife =
+                isMember && commit.offsets().values().stream().allMatch(CommittedOffset::isStartingPointAtZero);
         if (rule.isLate(change, isMember && mayReviveAnOffset(commit, rule) ? Effect.DESTROYS : effect)
-                || mayBeForDeletedTopic(commit.offsets(), rule, followsItsOwn)
+                || (!isMember && effect != Effect.NONE && mayBeOvertakenUnrecorded(commit, rule))
+                || (mayMeanOldLife && !suitsAnyLife)
                 || mayReplaceALaterLife(commit.offsets())) {
             return false;
         }
         serve.run();
+        if (mayMeanOldLife) {
+            commit.offsets().keySet().forEach(this::keepStartOfNewLife);
+        } else if (!isMember) {
+            editor.committers.note(
+                    commit.offsets().keySet(),
+                    rule.attempt().connection(),
+                    tenure.nowNanos(),
+                    group.offsets().keySet());
+        }
         boolean isStored = hasChangedOffsets();
         boolean isPutOff = !asked.missing().isEmpty() || (!isMember && !isStored && effect != Effect.NONE);
         Kind event = isPutOff ? Kind.MISSING : null;
@@ -99,6 +112,23 @@ final class GroupOrdering {
             add(GroupRecords.OTHERS, recordOf(GroupRecords.OTHERS).entryFor(Kind.REWOUND));
         }
         return true;
+    }
+
+    /** A full record has forgotten which partitions its client has committed since. */
+    private boolean mayBeOvertakenUnrecorded(GroupRequest.CommitOffsets commit, LateRule rule) {
+        return rule.hasForgottenItsClientsChanges()
+                && editor.committers.mayHaveOvertaken(
+                        commit.offsets().keySet().stream()
+                                .filter(group.offsets()::containsKey)
+                                .toList(),
+                        rule);
+    }
+
+    private void keepStartOfNewLife(OffsetKey key) {
+        PutOffset stored = group.offsets().get(key);
+        if (stored != null && stored.committed().isStartingPointAtZero() && editor.room.onDisk()) {
+            editor.apply(new PutOffset(key, stored.committed().asStartOfNewLife(), stored.atMinute()));
+        }
     }
 
     /**
@@ -148,7 +178,8 @@ final class GroupOrdering {
         // Below format level 2 any failover looks like one, and the group's own leaves only the offsets to go by.
         if ((followsItsOwn || rule.mayFollow(tenure.unrecordedUntilNanos())) && !doubted.isEmpty()) {
             offsets.forEach((key, offset) -> {
-                if (storedInLifeOf(key, offset) != null) {
+                CommittedOffset stored = storedInLifeOf(key, offset);
+                if (stored != null && !stored.isStartOfNewLife()) {
                     doubted.remove(key.topic());
                 }
             });

@@ -50,7 +50,7 @@ final class Offsets {
         if (error != GroupError.NONE) {
             return error;
         }
-        List<PutOffset> changes = new ArrayList<>();
+        List<GroupChange> changes = new ArrayList<>();
         long moreBytes = 0;
         boolean addsKeys = false;
         boolean lengthensMetadata = false;
@@ -58,6 +58,12 @@ final class Offsets {
             PutOffset change =
                     new PutOffset(each.getKey(), each.getValue(), group.age().minutes());
             PutOffset earlier = group.offsets().get(each.getKey());
+            if (each.getValue().isStartingPoint() && each.getValue().offset() == Beginnings.WITHDRAWN) {
+                if (earlier != null && earlier.committed().isStartingPoint()) {
+                    changes.add(new RemoveOffset(each.getKey()));
+                }
+                continue;
+            }
             if (each.getValue().isStartingPoint() && isPositionInSameLife(earlier, each.getValue())) {
                 continue;
             }

@@ -87,6 +87,16 @@ public record LateRule(
                 .anyMatch(entry -> entry.change().isSameAs(change) && isOfItsClient(entry) && mayFollow(entry));
     }
 
+    /** Whether its client may have asked for something since, of which the record has lost the details. */
+    public boolean hasForgottenItsClientsChanges() {
+        return record.entries().stream().anyMatch(entry -> isVague(entry) && isOfItsClient(entry) && mayFollow(entry));
+    }
+
+    /** Whether it may have been sent while an earlier owner still took changes. */
+    public boolean mayPrecedeTenure() {
+        return mayFollow(tenure.adoptedAtNanos()) && !wasSentToThisTenure();
+    }
+
     /** Whether something with that date, by the owner's clock, may have happened after the request was sent. */
     public boolean mayFollow(long nanos) {
         return nanos != Tenure.NEVER && nanos >= Math.max(attempt.sentAfterNanos(), notBeforeNanos);

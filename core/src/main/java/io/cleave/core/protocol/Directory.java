@@ -47,8 +47,11 @@ public sealed interface Directory extends Message {
      * Asks a node to pass on the requests of a client that is to be shown one broker.
      *
      * @param client a hash of its token's name and its id
+     * @param mustReach unless it is {@link #ANY_NODES}, the question is only whether the receiver could route to this node
      */
-    record WillYouRoute(long id, long client) implements Directory {}
+    record WillYouRoute(long id, long client, int mustReach) implements Directory {
+        public static final int ANY_NODES = -1;
+    }
 
     record RoutingAnswer(long id, boolean routes) implements Directory {}
 

@@ -80,6 +80,19 @@ class GroupCoordinatorTest {
     }
 
     @Test
+    void aWithdrawalTakesOnlyAStartingPoint() {
+        Sender member = joinAlone("");
+        commit(member, READ, 5);
+        beginAt(member, UNREAD, 7);
+
+        beginAt(member, READ, Beginnings.WITHDRAWN);
+        beginAt(member, UNREAD, Beginnings.WITHDRAWN);
+        move();
+
+        assertThat(offsets()).isEqualTo(Map.of(READ, new CommittedOffset(5, -1, "")));
+    }
+
+    @Test
     void aGroupThatNeverCommitsKeepsItsStartingPointsOnlyWhileAMemberMayComeBack() {
         beginAt(joinAlone(""), READ, 7);
         pass(SESSION.multipliedBy(2));

@@ -30,6 +30,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which of a stock client's changes to a group its owner refuses as late, and which it must serve. */
 class LateGroupChangesTest {
@@ -95,19 +97,43 @@ class LateGroupChangesTest {
         });
     }
 
-    @Test
-    void anOvertakenCommitRaisesNoOffsetOnceTheRecordIsFull() {
+    /** The record first loses the overtaker's partitions, and then its connection. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, false", "2, true"})
+    void anOvertakenCommitRaisesNoOffsetOnceTheRecordIsFull(int timesFull, boolean failsOver) {
         play(s -> {
+            s.grow(s.node(0, OTHER));
             StockConnection held = s.gateway(1, ONE);
             s.commit(s.gateway(1, ONE), 50);
-            for (int i = 0; i < ChangeRecord.USUAL_ENTRIES; i++) {
-                assertThat(s.commit(s.gateway(1, OTHER + i), 50)).isEqualTo(SERVED);
+            fillRecord(s, timesFull);
+            if (failsOver) {
+                s.failOver(GROUPS_HASH);
             }
-            Answer answer = s.commit(held, 100);
 
-            KnownBug.stillShows(
-                    "full-record-lets-commit-raise", () -> assertThat(answer).isEqualTo(REFUSED));
+            assertThat(s.commit(held, 100)).isEqualTo(REFUSED);
+            assertThat(s.commit(s.gateway(1, ONE), 100)).isEqualTo(SERVED);
         });
+    }
+
+    @Test
+    void aTaskThatHasItsPartitionToItselfIsNotRefusedForAFullRecord() {
+        play(s -> {
+            s.grow(s.node(0, OTHER));
+            StockConnection task = s.gateway(1, ONE);
+            s.commit(task, 50);
+            fillRecord(s, 2);
+
+            assertThat(s.commit(task, 100)).isEqualTo(SERVED);
+        });
+    }
+
+    private static void fillRecord(StockScript s, int times) {
+        for (int i = 0; i < times * ChangeRecord.USUAL_ENTRIES; i++) {
+            StockConnection other = s.gateway(1, OTHER + i);
+            Answer answer = s.scenario.awaitAnswer(
+                    then -> other.commit(GROUP, Sender.NO_MEMBER, new OffsetKey(KEY.topic(), 1), 50, then));
+            assertThat(answer).isEqualTo(SERVED);
+        }
     }
 
     @Test
@@ -209,6 +235,26 @@ class LateGroupChangesTest {
             // These are the same bytes as those of a consumer that has read the new topic.
             KnownBug.stillShows(
                     "kafkajs-commit-dropped", () -> assertThat(answer).isEqualTo(SERVED));
+        });
+    }
+
+    @Test
+    void aMemberWhoseCommitIsDoubtedMayKeepTheNewTopicsStartAndThatVouchesForNothing() {
+        play(s -> {
+            StockConnection old = s.gateway(1, ONE);
+            Sender member = joined(s, old);
+            s.commit(old, member, 10);
+            s.deleteAndCreateAgain();
+            var start = new CommittedOffset(0, -1, CommittedOffset.STARTING_POINT);
+
+            Answer answer = s.scenario.awaitAnswer(then -> old.commit(GROUP, member, KEY, start, Runnable::run, then));
+
+            assertThat(List.of(answer, s.commit(old, member, 20))).containsExactly(SERVED, REFUSED);
+            ask(s, s.gateway(1, ONE), new GroupRequest.Leave(GROUP, List.of(member)));
+            var fetched = ask(s, s.gateway(1, OTHER), new GroupRequest.FetchOffsets(GROUP, List.of(KEY)));
+            assertThat(fetched.orElseThrow().offsets().values())
+                    .extracting(CommittedOffset::offset)
+                    .containsExactly(0L);
         });
     }
 

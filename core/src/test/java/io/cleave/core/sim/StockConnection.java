@@ -136,6 +136,16 @@ final class StockConnection {
             long offset,
             Consumer<Runnable> afterLookup,
             Consumer<Answer> answer) {
+        commit(group, sender, key, new CommittedOffset(offset, -1, ""), afterLookup, answer);
+    }
+
+    void commit(
+            String group,
+            GroupRequest.Sender sender,
+            OffsetKey key,
+            CommittedOffset offset,
+            Consumer<Runnable> afterLookup,
+            Consumer<Answer> answer) {
         atOwner(GroupIds.hash(group), answer, (owner, done) -> {
             Attempt attempt = attemptAt(owner);
             ask(owner, TopicOrder.of(TopicAction.CHECK, PartitionRef.named(key.topic())), MAX_STEPS, topic -> {
@@ -152,8 +162,7 @@ final class StockConnection {
                     return;
                 }
                 long endedBy = topic.clock().endedByNanos();
-                var committed =
-                        new CommittedOffset(offset, -1, "", topic.found().life());
+                var committed = offset.inLife(topic.found().life());
                 var commit = new ClientsChange<>(
                                 new GroupRequest.CommitOffsets(group, sender, Map.of(key, committed)),
                                 attempt,

@@ -9,7 +9,7 @@ import io.cleave.server.kafka.wire.KafkaRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
@@ -27,7 +27,7 @@ public final class ListOffsetsCall implements Call<ListOffsetsCall.Question> {
     private final byte isolationLevel;
     private final ListOffsetsResponseData response = new ListOffsetsResponseData();
     private final List<Question> questions = new ArrayList<>();
-    private Consumer<Question> listener = question -> {};
+    private BiConsumer<List<Question>, Runnable> listener = (answered, answer) -> answer.run();
 
     public ListOffsetsCall(KafkaRequest request) {
         this.request = request;
@@ -57,8 +57,8 @@ public final class ListOffsetsCall implements Call<ListOffsetsCall.Question> {
         }
     }
 
-    /** The listener is given each question with its answer, before the client is. */
-    public ListOffsetsCall telling(Consumer<Question> newListener) {
+    /** The listener is given the questions with their answers, and a task that answers the client, which it must run. */
+    public ListOffsetsCall telling(BiConsumer<List<Question>, Runnable> newListener) {
         listener = newListener;
         return this;
     }
@@ -121,7 +121,6 @@ public final class ListOffsetsCall implements Call<ListOffsetsCall.Question> {
 
     @Override
     public void finish() {
-        questions.forEach(listener);
-        request.answer(response);
+        listener.accept(questions, () -> request.answer(response));
     }
 }

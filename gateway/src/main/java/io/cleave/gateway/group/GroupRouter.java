@@ -111,9 +111,9 @@ public final class GroupRouter {
 
     public void sync(KafkaRequest request) {
         SyncGroupRequestData sync = request.parse(new SyncGroupRequestData());
-        if (request.client().mayLoseItsStartingPoints()) {
-            starts.ifPresent(own -> own.synced(sync, line));
-        }
+        startsFor(request)
+                .ifPresent(own -> own.synced(new Membership(
+                        sync.groupId(), sync.memberId(), sync.groupInstanceId(), sync.generationId(), line)));
         forwardAndWait(
                 request,
                 sync.groupId(),
@@ -123,7 +123,11 @@ public final class GroupRouter {
     }
 
     public void heartbeat(KafkaRequest request) {
-        String group = request.parse(new HeartbeatRequestData()).groupId();
+        HeartbeatRequestData beat = request.parse(new HeartbeatRequestData());
+        String group = beat.groupId();
+        startsFor(request)
+                .ifPresent(own -> own.heardFrom(
+                        new Membership(group, beat.memberId(), beat.groupInstanceId(), beat.generationId(), line)));
         forwarder.forward(
                 request,
                 promptCall(
@@ -145,9 +149,10 @@ public final class GroupRouter {
 
     public void commit(KafkaRequest request) {
         OffsetCommitRequestData asked = request.parse(new OffsetCommitRequestData());
-        repeats.admit(request, asked)
-                .ifPresent(expectRepeat ->
-                        commit(request, asked.groupId(), !asked.memberId().isEmpty(), expectRepeat));
+        if (!asked.memberId().isEmpty()) {
+            startsFor(request).ifPresent(own -> own.heardFrom(senderOf(asked)));
+        }
+        repeats.admit(request, asked).ifPresent(expectRepeat -> commit(request, asked, expectRepeat));
     }
 
     public void listAll(KafkaRequest request) {
@@ -170,7 +175,9 @@ public final class GroupRouter {
                         // It would never ask again, as it does after a lost connection.
                         request.hangUp("no node served the group's offsets in time");
                     } else {
-                        starts.ifPresent(own -> own.fetchedOffsets(asked.groupId(), response));
+                        startsFor(request)
+                                .filter(own -> asked.topics() != null)
+                                .ifPresent(own -> own.fetchedOffsets(asked.groupId(), response));
                         request.answer(response);
                     }
                 });
@@ -184,6 +191,19 @@ public final class GroupRouter {
                 GroupRouter::isRefusedDeletion,
                 response -> pass(request, response),
                 () -> request.answer(new OffsetDeleteResponseData().setErrorCode(Errors.REQUEST_TIMED_OUT.code()))));
+    }
+
+    private Optional<StartingPoints> startsFor(KafkaRequest request) {
+        return starts.filter(own -> request.client().mayLoseItsStartingPoints() && !request.hasLostItsClient());
+    }
+
+    private Membership senderOf(OffsetCommitRequestData commit) {
+        return new Membership(
+                commit.groupId(),
+                commit.memberId(),
+                commit.groupInstanceId(),
+                commit.generationIdOrMemberEpoch(),
+                line);
     }
 
     private void list(KafkaRequest request) {
@@ -248,12 +268,21 @@ public final class GroupRouter {
         });
     }
 
-    private void commit(KafkaRequest request, String group, boolean isMember, Runnable expectRepeat) {
+    private void commit(KafkaRequest request, OffsetCommitRequestData asked, Runnable expectRepeat) {
+        String group = asked.groupId();
+        boolean isMember = !asked.memberId().isEmpty();
         Consumer<RawMessage> answer = response -> {
             if (commitHas(response, Errors.COORDINATOR_LOAD_IN_PROGRESS.code())) {
                 expectRepeat.run();
             }
-            pass(request, response);
+            if (isMember
+                    && request.client().dropsRefusedCommits()
+                    && commitHas(response, Errors.COORDINATOR_NOT_AVAILABLE.code())) {
+                OffsetCommitRequestData refused = request.parse(new OffsetCommitRequestData());
+                senderOf(refused).fallBackOnStarts(forwarder, refused, () -> pass(request, response));
+            } else {
+                pass(request, response);
+            }
         };
         if (!isMember) {
             line.add(atMostOnce(request, group, GroupRouter::isRefusedCommit, answer, () -> {

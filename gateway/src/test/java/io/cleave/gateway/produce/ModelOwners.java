@@ -50,7 +50,7 @@ public final class ModelOwners implements Clock {
     /** Decides a batch's error, by its value and its request's number of queues. */
     BiFunction<String, Integer, Errors> objection = (value, queues) -> Errors.NONE;
 
-    long nanos;
+    public long nanos;
 
     private final List<Link> links = Stream.generate(() -> new Link(new ArrayDeque<>(), new ArrayDeque<>()))
             .limit(LINKS)

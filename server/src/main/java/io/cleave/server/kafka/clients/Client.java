@@ -69,9 +69,9 @@ public final class Client {
     }
 
     /**
-     * It loses records when a partition or a group changes its broker. kafkajs repeats a refused send only at the brokers that haven't
-     * answered it, and both it and Sarama drop their positions when they rejoin. They are known by the versions in which they ask
-     * for leaders and coordinators, which no name that an application sets can change.
+     * It may lose records when a partition or a group changes its broker. kafkajs repeats a refused send only at the brokers that haven't
+     * answered it, and both it and Sarama drop their positions when they rejoin. So this holds for any client that names no software
+     * and asks in a version that some release of those speaks, unless it greets as kafka-python and an old librdkafka do.
      */
     public boolean needsOneBroker() {
         return mayHaveAHome() && !shown.hasOldestGreeting && (shown.asksInVersionsForOneBroker || looksLikeSarama());
@@ -172,6 +172,16 @@ public final class Client {
         return !recoversFromRefusals() && !isLibrdkafka();
     }
 
+    /** It gives each consumer connections of its own, and asks for a partition's end only in order to begin there. */
+    public boolean asksOnlyForWhereItBegins() {
+        return isKafkajsMember();
+    }
+
+    /** It only logs the refusal, and commits again after its next batch. */
+    public boolean dropsRefusedCommits() {
+        return isKafkajsMember();
+    }
+
     /** It repeats commits by itself, and may send them behind younger ones. */
     public boolean reordersCommits() {
         return mayBeLibrdkafka();
@@ -193,7 +203,7 @@ public final class Client {
     /** Sarama 1.22 names no software, and may have any client id. No other client that is tested uses these versions. */
     private boolean hasSaramasVersion() {
         return (request == ApiKeys.PRODUCE && version == 3)
-                || (request == ApiKeys.METADATA && version == 5)
+                || (request == ApiKeys.METADATA && (version == 5 || (version == 1 && shown.asksInVersionsForOneBroker)))
                 || (request == ApiKeys.OFFSET_FETCH && version == 1);
     }
 
@@ -202,6 +212,14 @@ public final class Client {
         return isLibrdkafka()
                 || shown.software == Software.UNKNOWN
                 || (shown.software == Software.UNNAMED && shown.hasOldestGreeting);
+    }
+
+    /** No release of Sarama combines these versions. */
+    private boolean isKafkajsMember() {
+        return shown.software == Software.UNNAMED
+                && !shown.hasOldestGreeting
+                && shown.syncVersion == 3
+                && shown.offsetFetchVersion == 4;
     }
 
     private boolean recoversFromRefusals() {

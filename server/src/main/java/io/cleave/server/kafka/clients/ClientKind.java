@@ -25,6 +25,8 @@ public final class ClientKind {
     volatile Client.Software software = Client.Software.UNNAMED;
     volatile boolean hasOldestGreeting;
     volatile boolean asksInVersionsForOneBroker;
+    volatile short syncVersion = -1;
+    volatile short offsetFetchVersion = -1;
     volatile boolean producer;
     volatile boolean onlyAdministers = true;
     volatile boolean endFollowsAnAddition;
@@ -55,10 +57,17 @@ public final class ClientKind {
         if (request == ApiKeys.API_VERSIONS && version == 0) {
             hasOldestGreeting = true;
         }
-        // Sarama's, and the two newest that kafkajs speaks.
-        if ((request == ApiKeys.METADATA && (version == 5 || version == 6))
-                || (request == ApiKeys.FIND_COORDINATOR && version == 2)) {
+        // Sarama asks in version 1 too if it is set to Kafka 0.11. So does kafka-python, but that counts its requests
+        // from 1.
+        boolean opensLikeSarama = version == 1 && !hasAsked && correlationId == 0;
+        if ((request == ApiKeys.METADATA && (opensLikeSarama || (version >= 4 && version <= 11)))
+                || (request == ApiKeys.FIND_COORDINATOR && version >= 1 && version <= 3)) {
             asksInVersionsForOneBroker = true;
+        }
+        if (request == ApiKeys.SYNC_GROUP) {
+            syncVersion = version;
+        } else if (request == ApiKeys.OFFSET_FETCH) {
+            offsetFetchVersion = version;
         }
         // librdkafka numbers its requests to a group's coordinator from 1, and counts on when it reconnects, even to
         // another node.

@@ -12,6 +12,7 @@ import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Table;
 import io.cleave.server.kafka.clients.Client;
+import io.cleave.server.kafka.home.ReachWatcher.Fitness;
 import io.cleave.server.kafka.wire.ConnectionHandler;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.peer.OwnerCalls;
@@ -20,10 +21,17 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * Gives each client that {@link Client#needsOneBroker} a home: one node that is shown to it as the leader of every partition and the
  * coordinator of every group, and whose {@link InnerGateway} passes its requests on. Every node chooses the same home for a client,
  * and no split or move changes it. A home is named only once it has agreed, so nobody is sent to a node that would refuse for good.
- * Thread-safe.
+ * A home that loses its way to other nodes sends its clients away. Thread-safe.
  */
 public final class HomeNodes implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HomeNodes.class);
@@ -41,6 +49,8 @@ public final class HomeNodes implements AutoCloseable {
     private static final int NODES_ASKED = 2;
 
     private static final int NODES_PROBED = 3;
+    private static final Executor NEXT_CHECK = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
+    private static final String UNFIT = "this node can't reach other nodes, so the client must find another home";
 
     /** A client that is forgotten is refused once, and then asks for metadata again. */
     private static final int CLIENTS_KEPT = 65_536;
@@ -55,7 +65,14 @@ public final class HomeNodes implements AutoCloseable {
             CacheBuilder.newBuilder().maximumSize(CLIENTS_KEPT).build();
     private final Supplier<CompletableFuture<Boolean>> probe =
             Suppliers.memoizeWithExpiration(this::probe, 5, TimeUnit.SECONDS);
-    private volatile boolean hasReachedNodes;
+    private final AtomicBoolean hasReachedNodes = new AtomicBoolean();
+
+    /** What closes each connection that is at home here. */
+    private final Map<HomeSwitch, Consumer<String>> connections = new ConcurrentHashMap<>();
+
+    private final ReachWatcher watcher;
+    private volatile Fitness fitness = Fitness.FIT;
+    private volatile boolean isClosed;
 
     /** @param gateway empty if the process has none */
     public HomeNodes(NodeInfo self, Supplier<Table> tables, Network network, Optional<InnerGateway> gateway) {
@@ -64,6 +81,7 @@ public final class HomeNodes implements AutoCloseable {
         this.network = network;
         this.gateway = gateway;
         calls = new OwnerCalls<>(network);
+        watcher = new ReachWatcher(self.id(), System::nanoTime, this::connectsTo, this::routesTo);
     }
 
     /** Wraps the node's handler of a new connection. */
@@ -74,7 +92,9 @@ public final class HomeNodes implements AutoCloseable {
 
     public void receive(Address from, Directory message) {
         if (message instanceof Directory.WillYouRoute question) {
-            var unused = agree(question.client())
+            var unused = (question.mustReach() == Directory.WillYouRoute.ANY_NODES
+                            ? agree(question.client())
+                            : wouldRouteTo(question.mustReach()))
                     .thenAccept(routes -> network.send(from, new Directory.RoutingAnswer(question.id(), routes)));
         } else if (message instanceof Directory.RoutingAnswer answer) {
             calls.answered(answer.id(), answer.routes());
@@ -86,17 +106,41 @@ public final class HomeNodes implements AutoCloseable {
         if (!request.client().needsOneBroker()) {
             return CompletableFuture.completedFuture(null);
         }
-        long client = clientOf(request);
-        long place = Hashing.murmur3_128()
-                .hashUnencodedChars(client + request.clientHost())
-                .asLong();
-        return firstToAgree(candidates(tables.get(), place).iterator(), client)
-                .thenAccept(home -> home.ifPresent(request::setHome));
+        if (fitness.isCutOff()) {
+            // Every client then asks another node.
+            return CompletableFuture.failedFuture(new IllegalStateException(UNFIT));
+        }
+        return homeFor(request).thenAccept(home -> home.ifPresent(request::setHome));
     }
 
     @Override
     public void close() {
+        isClosed = true;
         gateway.ifPresent(InnerGateway::close);
+    }
+
+    CompletableFuture<Boolean> hasAnotherHome(KafkaRequest request) {
+        return homeFor(request)
+                .thenApply(home -> home.filter(node -> node.id() != self.id()).isPresent());
+    }
+
+    void entered(HomeSwitch connection, Consumer<String> close) {
+        connections.put(connection, close);
+    }
+
+    void left(HomeSwitch connection) {
+        connections.remove(connection);
+    }
+
+    private CompletableFuture<Optional<NodeInfo>> homeFor(KafkaRequest request) {
+        long client = clientOf(request);
+        long place = Hashing.murmur3_128()
+                .hashUnencodedChars(client + request.clientHost())
+                .asLong();
+        return firstToAgree(
+                Stream.concat(candidates(tables.get(), place).stream(), fitness.better().stream())
+                        .iterator(),
+                client);
     }
 
     /** It leaves the host out, which two nodes may see differently. Passing on another client's requests too does no harm. */
@@ -108,7 +152,7 @@ public final class HomeNodes implements AutoCloseable {
 
     /** False while no client can be at home here, which spares ordinary requests a look at their ids. */
     boolean mayHaveResidents() {
-        return hasReachedNodes;
+        return hasReachedNodes.get();
     }
 
     boolean isHomeOf(long client) {
@@ -129,11 +173,14 @@ public final class HomeNodes implements AutoCloseable {
     private CompletableFuture<Optional<NodeInfo>> firstToAgree(Iterator<Member> candidates, long client) {
         Member next = candidates.hasNext() ? candidates.next() : null;
         if (next == null) {
-            return agree(client).thenApply(routes -> routes ? Optional.of(self) : Optional.empty());
+            return takeIn(client).thenApply(routes -> routes ? Optional.of(self) : Optional.empty());
         }
         CompletableFuture<Boolean> agrees = next.id() == self.id()
                 ? agree(client)
-                : calls.ask(next, id -> new Directory.WillYouRoute(id, client), TIMEOUT)
+                : calls.ask(
+                                next,
+                                id -> new Directory.WillYouRoute(id, client, Directory.WillYouRoute.ANY_NODES),
+                                TIMEOUT)
                         .thenApply(answer -> answer.orElse(false));
         return agrees.thenCompose(routes -> routes
                 ? CompletableFuture.completedFuture(Optional.of(next.info()))
@@ -141,12 +188,62 @@ public final class HomeNodes implements AutoCloseable {
     }
 
     private CompletableFuture<Boolean> agree(long client) {
-        return (hasReachedNodes ? CompletableFuture.completedFuture(true) : probe.get()).thenApply(reaches -> {
+        return fitness.isFit() ? takeIn(client) : CompletableFuture.completedFuture(false);
+    }
+
+    private CompletableFuture<Boolean> takeIn(long client) {
+        return canEverRoute().thenApply(reaches -> {
             if (reaches) {
                 residents.put(client, true);
             }
             return reaches;
         });
+    }
+
+    private CompletableFuture<Boolean> canEverRoute() {
+        return hasReachedNodes.get() ? CompletableFuture.completedFuture(true) : probe.get();
+    }
+
+    private void checkReach() {
+        if (isClosed) {
+            return;
+        }
+        var unused = watcher.check(tables.get().members())
+                .thenAccept(this::become)
+                .whenComplete((done, failure) -> NEXT_CHECK.execute(this::checkReach));
+    }
+
+    private void become(Fitness found) {
+        boolean wasFit = fitness.isFit();
+        boolean wasCutOff = fitness.isCutOff();
+        fitness = found;
+        if ((wasFit && !found.isFit()) || (found.isCutOff() && !wasCutOff)) {
+            LOG.warn(
+                    "This node can't connect to some other nodes' Kafka addresses, so it sends the clients of which it is the home to another.");
+            residents.invalidateAll();
+            connections.values().forEach(close -> close.accept(UNFIT));
+        }
+    }
+
+    private CompletableFuture<Boolean> connectsTo(@Nullable Member node) {
+        return node == null || gateway.isEmpty()
+                ? CompletableFuture.completedFuture(false)
+                : gateway.get().canConnectTo(node.info().kafka());
+    }
+
+    /** An earlier build would agree without having tried. */
+    private CompletableFuture<Boolean> routesTo(Member other, int node) {
+        return other.info().newestFormatLevel() < FormatLevel.SIXTH
+                ? CompletableFuture.completedFuture(false)
+                : calls.ask(other, id -> new Directory.WillYouRoute(id, 0, node), TIMEOUT)
+                        .thenApply(answer -> answer.orElse(false));
+    }
+
+    private CompletableFuture<Boolean> wouldRouteTo(int node) {
+        return canEverRoute()
+                .thenCombine(
+                        connectsTo(tables.get().member(node)),
+                        (routes, reaches) -> routes && reaches && fitness.isFit());
     }
 
     /** Behind address translation, the addresses that clients are given may lead nowhere from here. */
@@ -162,7 +259,9 @@ public final class HomeNodes implements AutoCloseable {
                 .orElse(CompletableFuture.completedFuture(true));
         return gateway.get().canConnectTo(self.kafka()).thenCombine(anyOther, (own, other) -> {
             if (own && other) {
-                hasReachedNodes = true;
+                if (!hasReachedNodes.getAndSet(true)) {
+                    NEXT_CHECK.execute(this::checkReach);
+                }
             } else if (warnings.isDue()) {
                 LOG.warn(
                         "This node can't connect to the nodes' advertised Kafka addresses, so it can't pass on the requests of"

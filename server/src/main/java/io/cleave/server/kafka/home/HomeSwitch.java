@@ -4,6 +4,7 @@ import io.cleave.server.kafka.wire.ConnectionHandler;
 import io.cleave.server.kafka.wire.GatewayEntry;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /** Gives one connection's requests to the node, or those for owners to the inner gateway once this node is its client's home. */
 final class HomeSwitch implements ConnectionHandler {
@@ -11,6 +12,8 @@ final class HomeSwitch implements ConnectionHandler {
     private final ConnectionHandler node;
     private final InnerGateway gateway;
     private final InnerGateway.Session session;
+    private final Consumer<KafkaRequest> toSession;
+    private final SessionStarts starts;
     private OptionalLong client = OptionalLong.empty();
     private boolean isAtHome;
 
@@ -19,6 +22,8 @@ final class HomeSwitch implements ConnectionHandler {
         this.node = node;
         this.gateway = gateway;
         session = gateway.newSession();
+        toSession = session::handle;
+        starts = new SessionStarts(homes::hasAnotherHome, System::nanoTime);
     }
 
     @Override
@@ -36,13 +41,14 @@ final class HomeSwitch implements ConnectionHandler {
     @Override
     public void handle(KafkaRequest request) {
         if (isAtHome && request.api().isForAnOwner()) {
-            session.handle(request);
+            starts.serveUnlessMoved(request, toSession);
         } else if (isAtHome) {
             session.hurry();
             node.handle(request);
         } else if (request.api().isForAnOwner() && belongsHere(request)) {
             isAtHome = true;
-            GatewayEntry.enter(request, gateway.budgets(), session::throttles, () -> session.handle(request));
+            homes.entered(this, request.lateness()::dropConnection);
+            GatewayEntry.enter(request, gateway.budgets(), session::throttles, () -> handle(request));
         } else {
             node.handle(request);
         }
@@ -66,6 +72,7 @@ final class HomeSwitch implements ConnectionHandler {
 
     @Override
     public void end() {
+        homes.left(this);
         node.end();
         session.end();
     }
