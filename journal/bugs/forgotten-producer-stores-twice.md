@@ -19,4 +19,4 @@ That would also refuse each newcomer that writes old timestamps, so a producer's
 Remembering everybody for a day was rejected, because a topic would then take only 10,000 producers a day. `ProducerMemoryTest.noStockProducersRetryIsStoredAgainAfterACrowdHasPushedItOut` shows the fix.
 
 **What that costs.** In such a topic, a producer that is older than the forgotten writes, isn't known there, and writes timestamps as old, has those sends failed until it is made anew. Ids of one minute have 47 random bits instead of 63.
-A retry with later timestamps than its first attempt's arrival, as from kafkajs or a clock that is over a minute fast, is still stored twice.
+A retry with later timestamps than its first attempt's arrival, as from kafkajs or a clock that is over a minute fast, is still stored twice. So is one without timestamps.

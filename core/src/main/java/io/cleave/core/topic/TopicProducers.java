@@ -71,6 +71,7 @@ final class TopicProducers {
                 && append.digest() != Append.NO_DIGEST
                 && append.transaction() == null
                 && Math.abs(wallMillis / 1000 - topic.forgottenThroughSeconds) <= ProducerState.MEMORY_SECONDS
+                && append.maxTimestamp() >= 0
                 && append.maxTimestamp() / 1000 <= doubtedThroughSeconds
                 && ProducerIds.issuedAtMillis(append.producer(), wallMillis) / 1000 <= doubtedThroughSeconds
                 && indexOf(topic.producers, append.producer()) < 0;

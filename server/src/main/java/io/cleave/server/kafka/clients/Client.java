@@ -74,7 +74,7 @@ public final class Client {
      * and asks in a version that some release of those speaks, unless it greets as kafka-python and an old librdkafka do.
      */
     public boolean needsOneBroker() {
-        return mayHaveAHome() && !shown.hasOldestGreeting && (shown.asksInVersionsForOneBroker || looksLikeSarama());
+        return mayHaveAHome() && !shown.hasOldestGreeting && (shown.asksInVersionsForOneBroker || looksLikeSarama() || mayBeSarama());
     }
 
     /** Whether another of its connections may be one that {@link #needsOneBroker}. */
@@ -203,7 +203,7 @@ public final class Client {
     /** Sarama 1.22 names no software, and may have any client id. No other client that is tested uses these versions. */
     private boolean hasSaramasVersion() {
         return (request == ApiKeys.PRODUCE && version == 3)
-                || (request == ApiKeys.METADATA && (version == 5 || (version == 1 && shown.asksInVersionsForOneBroker)))
+                || (request == ApiKeys.METADATA && (version == 5 || (version == 1 && mayBeSarama())))
                 || (request == ApiKeys.OFFSET_FETCH && version == 1);
     }
 
@@ -220,6 +220,11 @@ public final class Client {
                 && !shown.hasOldestGreeting
                 && shown.syncVersion == 3
                 && shown.offsetFetchVersion == 4;
+    }
+
+    /** Sarama has a client id by default, and an application that sets one gives its own name. */
+    private boolean mayBeSarama() {
+        return shown.asksAsSomeSarama && !clientId.get().isEmpty();
     }
 
     private boolean recoversFromRefusals() {

@@ -24,7 +24,11 @@ public final class ClientKind {
 
     volatile Client.Software software = Client.Software.UNNAMED;
     volatile boolean hasOldestGreeting;
+
+    /** Those of kafkajs and Sarama 1.22. */
     volatile boolean asksInVersionsForOneBroker;
+
+    volatile boolean asksAsSomeSarama;
     volatile short syncVersion = -1;
     volatile short offsetFetchVersion = -1;
     volatile boolean producer;
@@ -57,12 +61,16 @@ public final class ClientKind {
         if (request == ApiKeys.API_VERSIONS && version == 0) {
             hasOldestGreeting = true;
         }
+        if ((request == ApiKeys.METADATA && (version == 5 || version == 6))
+                || (request == ApiKeys.FIND_COORDINATOR && version == 2)) {
+            asksInVersionsForOneBroker = true;
+        }
         // Sarama asks in version 1 too if it is set to Kafka 0.11. So does kafka-python, but that counts its requests
         // from 1.
         boolean opensLikeSarama = version == 1 && !hasAsked && correlationId == 0;
         if ((request == ApiKeys.METADATA && (opensLikeSarama || (version >= 4 && version <= 11)))
                 || (request == ApiKeys.FIND_COORDINATOR && version >= 1 && version <= 3)) {
-            asksInVersionsForOneBroker = true;
+            asksAsSomeSarama = true;
         }
         if (request == ApiKeys.SYNC_GROUP) {
             syncVersion = version;
