@@ -74,7 +74,9 @@ public final class Client {
      * and asks in a version that some release of those speaks, unless it greets as kafka-python and an old librdkafka do.
      */
     public boolean needsOneBroker() {
-        return mayHaveAHome() && !shown.hasOldestGreeting && (shown.asksInVersionsForOneBroker || looksLikeSarama() || mayBeSarama());
+        return mayHaveAHome()
+                && !shown.hasOldestGreeting
+                && (shown.asksInVersionsForOneBroker || looksLikeSarama() || mayBeSarama());
     }
 
     /** Whether another of its connections may be one that {@link #needsOneBroker}. */
