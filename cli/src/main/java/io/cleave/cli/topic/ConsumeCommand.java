@@ -145,6 +145,7 @@ final class ConsumeCommand implements Callable<Integer> {
     private int print(KafkaConsumer<byte[], byte[]> consumer, RecordPrinter printer) {
         Map<TopicPartition, Long> ends = follow ? Map.of() : consumer.endOffsets(consumer.assignment());
         long progressAtNanos = System.nanoTime();
+        long pauseNanos = 0;
         while (left > 0 && (follow || hasUnread(consumer, ends))) {
             if (follow) {
                 takeOn(partitions(consumer), EARLIEST, consumer);
@@ -168,14 +169,27 @@ final class ConsumeCommand implements Callable<Integer> {
             if (!printed.isEmpty()) {
                 // Only now, since the time spent waiting for a slow pipe isn't the cluster's.
                 progressAtNanos = System.nanoTime();
-            } else if (!follow
-                    && System.nanoTime() - progressAtNanos
-                            > kafka.terminal().timeout().toNanos()) {
-                throw AdminException.unavailable(
-                        "the rest of the records didn't come in time; 'cleave status' may say why");
+                pauseNanos = 0;
+            } else if (!follow) {
+                pauseNanos = Math.max(pauseNanos, announcedPauseNanos(consumer));
+                if (System.nanoTime() - progressAtNanos - pauseNanos
+                        > kafka.terminal().timeout().toNanos()) {
+                    throw AdminException.unavailable(
+                            "the rest of the records didn't come in time; 'cleave status' may say why");
+                }
             }
         }
         return ExitCodes.OK;
+    }
+
+    /** The longest that a node has lately told it to wait, because of its token's read rate. */
+    private static long announcedPauseNanos(KafkaConsumer<byte[], byte[]> consumer) {
+        return consumer.metrics().values().stream()
+                .filter(metric -> metric.metricName().name().equals("fetch-throttle-time-max"))
+                .mapToLong(metric -> Duration.ofMillis(((Number) metric.metricValue()).longValue())
+                        .toNanos())
+                .max()
+                .orElse(0);
     }
 
     private static boolean hasUnread(KafkaConsumer<byte[], byte[]> consumer, Map<TopicPartition, Long> ends) {

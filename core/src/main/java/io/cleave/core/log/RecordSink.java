@@ -30,4 +30,9 @@ public interface RecordSink {
     default boolean stillWants(int index) {
         return true;
     }
+
+    /** May be asked before records are ordered from this one on, once earlier ones have come. False ends the read, and wastes none. */
+    default boolean hasTimeFor(int index) {
+        return true;
+    }
 }

@@ -55,6 +55,11 @@ public final class RateLimiter {
         }
     }
 
+    /** For all nodes together, in bytes a second. A node's share follows its use, so that is no measure of what it may ask for. */
+    public synchronized long wholeQuota() {
+        return quota == Quota.UNLIMITED ? Long.MAX_VALUE : quota;
+    }
+
     /** Returns the nanoseconds until these bytes and all earlier ones are paid for. */
     public synchronized long charge(long bytes, long nowNanos) {
         if (quota == Quota.UNLIMITED) {

@@ -25,6 +25,11 @@ public final class BatchPass implements RecordSink {
 
         /** It is given nothing after this. */
         boolean failed(Throwable cause);
+
+        /** See {@link RecordSink#hasTimeFor}. */
+        default boolean hasTime() {
+            return true;
+        }
     }
 
     /**
@@ -132,6 +137,11 @@ public final class BatchPass implements RecordSink {
             return failed(index, e);
         }
         return owner.run.receiver().accept(header, record);
+    }
+
+    @Override
+    public boolean hasTimeFor(int index) {
+        return wanted.get(index).owner().run.receiver().hasTime();
     }
 
     @Override

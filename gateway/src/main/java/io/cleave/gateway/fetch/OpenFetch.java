@@ -49,7 +49,8 @@ final class OpenFetch {
         startedAtNanos = nowNanos;
         incremental = asked.sessionEpoch() > 0;
         quietEnds = QuietEnds.of(request, asked);
-        maxBytes = Math.max(0, Math.min(asked.maxBytes(), maxResponseBytes));
+        int bearableBytes = Math.min(maxResponseBytes, request.memory().responseBytesPerSecond());
+        maxBytes = Math.max(0, Math.min(asked.maxBytes(), bearableBytes));
         minBytes = Math.max(1, Math.min(asked.minBytes(), maxBytes));
         int waitMillis = FetchMessages.waitMillis(asked);
         deadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(waitMillis);

@@ -42,7 +42,7 @@ public final class AppendRouter implements Activity {
     private final Map<PartitionQueue.Key, PartitionQueue> queues = new LinkedHashMap<>();
     private final Map<Integer, Outbox> outboxes = new HashMap<>();
     private final Map<Integer, Outbox> outboxesAside = new HashMap<>();
-    private final Map<Integer, Outbox> outboxesForCarriers = new HashMap<>();
+    private final Map<Integer, CarrierLanes> lanes = new HashMap<>();
     private final Set<Outbox> nonEmpty = new LinkedHashSet<>();
     private final BackoffQueue<PartitionQueue> resting = new BackoffQueue<>();
     private final SequenceGaps gaps = new SequenceGaps();
@@ -56,7 +56,7 @@ public final class AppendRouter implements Activity {
      */
     private final Set<Route> recovering = new HashSet<>();
 
-    /** The hashes of carriers' partitions, as owners have pointed them out. These go over a third connection. */
+    /** The hashes of carriers' partitions, as owners have pointed them out. These go over {@link CarrierLanes}. */
     private final Set<Long> carriers = new HashSet<>();
 
     private Set<Object> gone = new HashSet<>();
@@ -248,8 +248,10 @@ public final class AppendRouter implements Activity {
     private Outbox outboxFor(PartitionQueue queue) {
         Route route = routeOf(queue);
         if (!carriers.isEmpty() && carriers.contains(queue.key.partition().hash())) {
-            return outboxesForCarriers.computeIfAbsent(
-                    route.node(), node -> new Outbox(transport.aside().aside(), node, true));
+            return lanes.computeIfAbsent(
+                            route.node(),
+                            node -> new CarrierLanes(transport.aside().aside(), node))
+                    .outboxFor(queue.key.partition().hash());
         }
         return !recovering.isEmpty() && recovering.contains(route)
                 ? outboxesAside.computeIfAbsent(route.node(), node -> new Outbox(transport.aside(), node, false))

@@ -44,6 +44,10 @@ final class Outbox {
         return queues.isEmpty();
     }
 
+    boolean isIdle() {
+        return queues.isEmpty() && unanswered == 0;
+    }
+
     /** An owner that falls behind gets fewer and fuller requests, which is what it needs to catch up. */
     long dueNanos() {
         return lastWasFull || unanswered < PROMPT_REQUESTS

@@ -380,6 +380,27 @@ class AppendRouterTest {
         assertThat(carried.error).isEqualTo(Errors.NONE);
     }
 
+    @Test
+    void norDoesItHoldUpAnotherCarrier() {
+        Rig rig = new Rig();
+        rig.owners.move(true, 0);
+        rig.spreadRing();
+        Write stuck = rig.new Producer(1).write(LOWER);
+        Write other = rig.new Producer(2).write(UPPER);
+        rig.owners.objection = (value, queues) -> ProduceApi.NEEDS_OWN_CONNECTION.error();
+        rig.pass(1);
+        rig.owners.arrive(0);
+        rig.owners.answer(0);
+        rig.owners.objection = (value, queues) -> Errors.NONE;
+
+        rig.pass(100);
+        rig.owners.arrive(3 * ModelOwners.NODES);
+        rig.owners.answer(3 * ModelOwners.NODES);
+
+        assertThat(other.error).isEqualTo(Errors.NONE);
+        assertThat(stuck.error).isNull();
+    }
+
     private static final class Rig {
         final ModelOwners owners = new ModelOwners();
         final AtomicLong held = new AtomicLong();
@@ -417,7 +438,7 @@ class AppendRouterTest {
             spreadRing();
             for (int round = 0; round < 100; round++) {
                 pass(10);
-                for (int link = 0; link < ModelOwners.LINKS; link++) {
+                for (int link = 0; link < ModelOwners.ALL_LINKS; link++) {
                     owners.arrive(link);
                     owners.answer(link);
                 }

@@ -35,6 +35,9 @@ public final class ModelOwners implements Clock {
     /** Link {@code n} leads to node {@code n}, and so does link {@code NODES + n}. */
     static final int LINKS = 2 * NODES;
 
+    /** With those for two carriers. */
+    static final int ALL_LINKS = 4 * NODES;
+
     private record Sent(int node, long ringVersion, List<TopicProduceData> topics, Transport.Reply reply) {}
 
     private record Answer(ApiMessage response, Transport.Reply reply) {}
@@ -53,7 +56,7 @@ public final class ModelOwners implements Clock {
     long nanos;
 
     private final List<Link> links = Stream.generate(() -> new Link(new ArrayDeque<>(), new ArrayDeque<>()))
-            .limit(LINKS)
+            .limit(ALL_LINKS)
             .toList();
     private final List<Sent> stragglers = new ArrayList<>();
     private final Map<String, List<Integer>> offsetsByProducer = new HashMap<>();
@@ -200,7 +203,7 @@ public final class ModelOwners implements Clock {
 
             @Override
             public Transport aside() {
-                return transport(NODES);
+                return transport(firstLink + NODES);
             }
 
             @Override

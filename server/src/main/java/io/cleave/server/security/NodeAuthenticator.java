@@ -153,7 +153,17 @@ public final class NodeAuthenticator implements Authenticator, AutoCloseable {
     }
 
     private static Throttle throttleOf(RateLimiter limiter) {
-        return bytes -> limiter.charge(bytes, System.nanoTime());
+        return new Throttle() {
+            @Override
+            public long charge(int bytes) {
+                return limiter.charge(bytes, System.nanoTime());
+            }
+
+            @Override
+            public long bytesPerSecond() {
+                return limiter.wholeQuota();
+            }
+        };
     }
 
     /** Ends the principals whose tokens have gone or have another scope now. */

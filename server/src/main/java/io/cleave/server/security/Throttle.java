@@ -4,4 +4,9 @@ package io.cleave.server.security;
 public interface Throttle {
     /** Counts the bytes, which may be 0, and returns the nanoseconds to wait from now. */
     long charge(int bytes);
+
+    /** The most that it would ever let through in a second. */
+    default long bytesPerSecond() {
+        return Long.MAX_VALUE;
+    }
 }

@@ -27,12 +27,16 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,7 +59,9 @@ class BulkReadTest {
     private final AtomicInteger wrongRecords = new AtomicInteger();
     private final AtomicInteger faults = new AtomicInteger();
     private final List<Peers> ports = new ArrayList<>();
+    private final AtomicLong sentBytes = new AtomicLong();
     private volatile Fault fault = Fault.NONE;
+    private volatile boolean slow;
     private LogCluster cluster;
     private WrittenLog log;
 
@@ -82,6 +88,9 @@ class BulkReadTest {
             RecordServer server = new RecordServer(cluster.bookie(node).records(), threads, 16 << 20);
             port.onBulkLink(link -> {
                 link.config().setAllocator(answerMemory);
+                if (slow) {
+                    link.pipeline().addLast(new SlowLink());
+                }
                 link.pipeline().addLast(new Meddler());
                 server.adopt(link);
             });
@@ -128,6 +137,23 @@ class BulkReadTest {
         holdSingleReads();
 
         LogCluster.eventually().untilAsserted(() -> checkRead(stranger, 0));
+    }
+
+    /** A busy machine can make a link seem silent, so it may take several tries. */
+    @Test
+    void recordsCrossAFullLinkOnlyOnce() {
+        slow = true;
+        BookieLogs stranger = reader(STRANGER);
+        holdSingleReads();
+        LogCluster.eventually().untilAsserted(() -> {
+            long before = sentBytes.get();
+            List<CompletableFuture<Void>> reads = IntStream.range(380, 390)
+                    .mapToObj(entry -> read(stranger, entry, entry + 1, 900_000, new ArrayList<>()))
+                    .toList();
+
+            reads.forEach(read -> assertThat(read).succeedsWithin(Duration.ofSeconds(60)));
+            assertThat(sentBytes.get() - before).isLessThan(15 * 900_000);
+        });
     }
 
     /** Then a read fails if a busy machine makes it give up on the bookies, so it may have to be made again. */
@@ -211,27 +237,60 @@ class BulkReadTest {
     }
 
     private void checkRead(BookieLogs logs, int from) {
-        List<RecordPosition> positions = IntStream.range(from, ENTRIES)
+        List<Integer> right = new ArrayList<>();
+        assertThat(read(logs, from, ENTRIES, 23 << 20, right)).succeedsWithin(Duration.ofSeconds(60));
+        assertThat(right).isEqualTo(IntStream.range(from, ENTRIES).boxed().toList());
+    }
+
+    private CompletableFuture<Void> read(BookieLogs logs, int from, int to, int bytes, List<Integer> right) {
+        List<RecordPosition> positions = IntStream.range(from, to)
                 .mapToObj(entry -> new RecordPosition(log.id, entry, 0))
                 .toList();
-        List<Integer> right = new ArrayList<>();
-        CompletableFuture<Void> done =
-                logs.readRecords(new RecordRequest(positions, positions.size(), 23 << 20), new RecordSink() {
-                    @Override
-                    public boolean accept(int index, ByteBuffer record) {
-                        boolean isRight = record.equals(
-                                ByteBuffer.wrap(log.entry((long) from + index)).position(Integer.BYTES));
-                        wrongRecords.addAndGet(isRight ? 0 : 1);
-                        return right.add(from + index);
-                    }
+        return logs.readRecords(new RecordRequest(positions, positions.size(), bytes), new RecordSink() {
+            @Override
+            public boolean accept(int index, ByteBuffer record) {
+                boolean isRight = record.equals(
+                        ByteBuffer.wrap(log.entry((long) from + index)).position(Integer.BYTES));
+                wrongRecords.addAndGet(isRight ? 0 : 1);
+                return right.add(from + index);
+            }
 
-                    @Override
-                    public boolean failed(int index, Throwable cause) {
-                        throw new IllegalStateException(cause);
-                    }
-                });
-        assertThat(done).succeedsWithin(Duration.ofSeconds(60));
-        assertThat(right).isEqualTo(IntStream.range(from, ENTRIES).boxed().toList());
+            @Override
+            public boolean failed(int index, Throwable cause) {
+                throw new IllegalStateException(cause);
+            }
+        });
+    }
+
+    /** It carries 4 MB a second, in order. */
+    private final class SlowLink extends ChannelOutboundHandlerAdapter {
+        private static final int PIECE_BYTES = 20_000;
+
+        private final Queue<Runnable> pieces = new ArrayDeque<>();
+
+        @Override
+        public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+            ByteBuf frame = (ByteBuf) message;
+            sentBytes.addAndGet(frame.readableBytes());
+            if (pieces.isEmpty()) {
+                sendSoon(context);
+            }
+            while (frame.readableBytes() > PIECE_BYTES) {
+                ByteBuf piece = frame.readRetainedSlice(PIECE_BYTES);
+                pieces.add(() -> context.writeAndFlush(piece));
+            }
+            pieces.add(() -> context.writeAndFlush(frame, promise));
+        }
+
+        private void sendSoon(ChannelHandlerContext context) {
+            Runnable send = () -> {
+                pieces.remove().run();
+                if (!pieces.isEmpty()) {
+                    sendSoon(context);
+                }
+            };
+            var unused = context.executor().schedule(send, 5, TimeUnit.MILLISECONDS);
+        }
     }
 
     /** Strikes the third frame of every link. */

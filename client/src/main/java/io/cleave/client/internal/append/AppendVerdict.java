@@ -38,6 +38,11 @@ enum AppendVerdict {
         return this == TOO_MANY_PRODUCERS || this == DISK_FULL;
     }
 
+    /** Whether the node works, and the fault is the batch's. That one isn't sent again, so there is nothing to wait for. */
+    boolean judgesTheBatch() {
+        return this == TOO_LARGE || this == REJECTED;
+    }
+
     static AppendVerdict of(Errors error) {
         return switch (error) {
             case NONE -> STORED;

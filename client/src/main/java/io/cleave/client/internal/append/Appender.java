@@ -184,8 +184,8 @@ public final class Appender implements Activity {
         }
     }
 
-    private void noteOutcome(Outbox outbox, boolean anyStored, long now) {
-        if (!anyStored) {
+    private void noteOutcome(Outbox outbox, boolean anySettled, long now) {
+        if (!anySettled) {
             outbox.backoff.failed(now);
         } else if (outbox.backoff.stored()) {
             nonEmpty.forEach(other -> other.backoff.retrySoon(now));
@@ -305,8 +305,8 @@ public final class Appender implements Activity {
                     doubted.add(outbox);
                 }
                 Destinations.connect(transport, response);
-                flightEnded(flight, (ProduceResponseData) response);
-                noteOutcome(outbox, flight.hasStoredAny(), now);
+                boolean anyJudged = flightEnded(flight, (ProduceResponseData) response);
+                noteOutcome(outbox, anyJudged || flight.hasStoredAny(), now);
             }
 
             @Override
@@ -333,7 +333,9 @@ public final class Appender implements Activity {
         return watch;
     }
 
-    private void flightEnded(InFlightRequest flight, ProduceResponseData response) {
+    /** Returns whether the node refused any batch for what it holds. */
+    private boolean flightEnded(InFlightRequest flight, ProduceResponseData response) {
+        boolean anyJudged = false;
         for (Batch batch : flight.batches()) {
             if (batch.flight == null || batch.flight.number() != flight.number()) {
                 continue;
@@ -347,7 +349,9 @@ public final class Appender implements Activity {
                 batch.noteTime(clock.nanos(), clock.wallMillis());
             }
             endAttempt(batch, flight, error, error == Errors.NONE && result != null ? result.baseOffset() : -1);
-            if (batch.isStored()) {
+            boolean judged = AppendVerdict.of(error).judgesTheBatch();
+            anyJudged |= judged && batch.sentAsFirst;
+            if (batch.isStored() || (judged && batch.sentAsFirst)) {
                 queue.retries = 0;
             } else if (batch.sentAsFirst
                     && flight.ringVersion() == transport.ring().version()
@@ -366,6 +370,7 @@ public final class Appender implements Activity {
             }
             advance(queue, !batch.isStored());
         }
+        return anyJudged;
     }
 
     private void endAttempt(Batch batch, InFlightRequest flight, Errors error, long offset) {

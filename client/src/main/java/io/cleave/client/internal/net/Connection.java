@@ -15,6 +15,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.io.IOException;
@@ -44,7 +45,8 @@ final class Connection {
     private static final int CONNECT_MILLIS = 900;
     private static final long CONNECT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-    private record Expected(int correlation, Frames.Layout layout, long timeoutNanos, Transport.Reply reply) {}
+    private record Expected(
+            int correlation, Frames.Layout layout, long timeoutNanos, int bytes, Transport.Reply reply) {}
 
     private final ClientLoop engine;
     private final Address address;
@@ -52,11 +54,13 @@ final class Connection {
     private final int node;
     private final Channel channel;
     private final ArrayDeque<Expected> expected = new ArrayDeque<>(4);
+    private Uploads uploads = new Uploads();
     private int correlation;
     private boolean open;
     private boolean ended;
     private long quietSinceNanos = System.nanoTime();
     private long firstTriedNanos = quietSinceNanos;
+    private long oldestSinceNanos;
     private boolean everAnswered;
 
     private @Nullable Guest guest;
@@ -118,6 +122,22 @@ final class Connection {
     Connection after(long triedForNanos) {
         firstTriedNanos -= triedForNanos;
         return this;
+    }
+
+    /** Takes over what the connection before it has found out about the way to the node. */
+    void succeed(Connection earlier) {
+        uploads = earlier.uploads;
+    }
+
+    /** Ends it if it has been quiet for so long, unless that may be because its request is still on its way. */
+    void endIfQuietFor(long limitNanos, long now) {
+        ChannelOutboundBuffer unsent = open ? channel.unsafe().outboundBuffer() : null;
+        if (unsent != null) {
+            uploads.noteUnsent(unsent.totalPendingWriteBytes() - unsent.currentProgress(), now);
+        }
+        if (uploads.givesUp(expected.isEmpty() ? 0 : expected.element().bytes, quietNanos(now), limitNanos, now)) {
+            end();
+        }
     }
 
     /** For how long it and the attempts before it have tried in vain. */
@@ -251,13 +271,13 @@ final class Connection {
     private void write(ApiMessage request, long timeoutNanos, Transport.Reply reply) {
         if (expected.isEmpty()) {
             quietSinceNanos = System.nanoTime();
+            oldestSinceNanos = quietSinceNanos;
         }
-        expected.add(new Expected(++correlation, Frames.responseTo(request), timeoutNanos, reply));
         Frames.nameRoute(request, engine.ring(), node);
-        channel.write(
-                Frames.encode(
-                        channel.alloc(), correlation, request, engine.ring().version()),
-                channel.voidPromise());
+        ByteBuf frame = Frames.encode(
+                channel.alloc(), ++correlation, request, engine.ring().version());
+        expected.add(new Expected(correlation, Frames.responseTo(request), timeoutNanos, frame.readableBytes(), reply));
+        channel.write(frame, channel.voidPromise());
         if (!throttled) {
             channel.flush();
         }
@@ -294,6 +314,8 @@ final class Connection {
         Optional<RingUpdate> update = Frames.ringUpdate(response);
         expected.remove();
         everAnswered = true;
+        uploads.answered(request.bytes, quietSinceNanos - oldestSinceNanos < request.timeoutNanos);
+        oldestSinceNanos = quietSinceNanos;
         noteThrottle(response);
         request.reply.answered(response);
         update.ifPresent(engine::learn);

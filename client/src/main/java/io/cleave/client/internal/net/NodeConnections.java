@@ -62,7 +62,11 @@ final class NodeConnections implements Transport {
         long triedFor = connection == null ? 0 : connection.triedForNanos(now);
         long gap = Math.max(RECONNECT_NANOS, Backoff.inOutage(triedFor));
         if (address != null && (connection == null || connection.quietNanos(now) >= gap)) {
-            byNode.put(node, new Connection(engine, address, node, guest).after(triedFor));
+            Connection next = new Connection(engine, address, node, guest).after(triedFor);
+            if (connection != null) {
+                next.succeed(connection);
+            }
+            byNode.put(node, next);
             engine.watch();
         }
         return false;
@@ -179,9 +183,8 @@ final class NodeConnections implements Transport {
                 } else {
                     engine.watchBy(now + lateNanos - quiet + 1);
                 }
-                if (quiet > connection.timeoutNanos() * timeoutsBeforeClosing) {
-                    connection.end();
-                } else if (!doubted && quiet > lateNanos && ring().hasRouteTo(link.getIntKey())) {
+                connection.endIfQuietFor(connection.timeoutNanos() * timeoutsBeforeClosing, now);
+                if (!connection.isEnded() && !doubted && quiet > lateNanos && ring().hasRouteTo(link.getIntKey())) {
                     doubted = true;
                     doubtRing();
                 }

@@ -26,6 +26,11 @@ public final class Page extends ReadCursor {
     }
 
     @Override
+    boolean isFullWith(long bytes) {
+        return bytes >= MAX_TOPIC_BYTES;
+    }
+
+    @Override
     Next reached(long end) {
         if (records.isEmpty() && offset < end) {
             return Next.CROWDED_OUT;

@@ -28,7 +28,7 @@ public abstract class ReadCursor extends TopicRequest {
     public static final long EARLIEST = -2;
 
     static final int MAX_RESPONSE_BYTES = 4 << 20;
-    private static final int MAX_TOPIC_BYTES = 1 << 20;
+    static final int MAX_TOPIC_BYTES = 1 << 20;
     private static final long UNTOLD = -1;
 
     long offset;
@@ -47,6 +47,11 @@ public abstract class ReadCursor extends TopicRequest {
     }
 
     abstract void deliver(TopicRecord record);
+
+    /** Whether it takes no more of an answer, of which it has had so many bytes once they were unpacked. */
+    boolean isFullWith(long bytes) {
+        return false;
+    }
 
     /** What to do after an answer. Only a tail may not have been told where the topic ends. */
     abstract Next reached(long end);
@@ -91,10 +96,14 @@ public abstract class ReadCursor extends TopicRequest {
         try {
             if (answer.records() instanceof Records records) {
                 AbortedProducers aborted = new AbortedProducers(answer.abortedTransactions());
+                long bytes = 0;
                 for (RecordBatch batch : records.batches()) {
                     batch.ensureValid();
                     if (!aborted.skips(batch)) {
-                        deliverNew(batch);
+                        bytes = deliverNew(batch, bytes);
+                    }
+                    if (isFullWith(bytes)) {
+                        break;
                     }
                     offset = Math.max(offset, batch.nextOffset());
                 }
@@ -149,10 +158,12 @@ public abstract class ReadCursor extends TopicRequest {
                         .toList();
     }
 
-    /** A compacted topic has gaps between its offsets. */
-    private void deliverNew(RecordBatch batch) {
+    /** A compacted topic has gaps between its offsets. Returns the bytes that it has now had of the answer. */
+    private long deliverNew(RecordBatch batch, long bytesBefore) {
+        long bytes = bytesBefore;
         for (Record record : batch) {
-            if (record.offset() >= offset) {
+            if (record.offset() >= offset && !isFullWith(bytes)) {
+                bytes += record.sizeInBytes();
                 offset = record.offset();
                 byte[] key = record.hasKey() ? Utils.toArray(record.key()) : null;
                 byte[] value = record.hasValue() ? Utils.toArray(record.value()) : null;
@@ -169,5 +180,6 @@ public abstract class ReadCursor extends TopicRequest {
                 maySkip = false;
             }
         }
+        return bytes;
     }
 }

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -28,6 +29,22 @@ class OversizedRecordTest {
                 throw new AssertionError("seed " + seed, e);
             }
         }
+    }
+
+    @Test
+    void aLongRunOfRefusalsIsNoOutage() {
+        Writer writer = new Writer(Duration.ofSeconds(20));
+        writer.cluster.topic("a").setMaxBatchBytes(LIMIT);
+        for (int i = 0; i < 500; i++) {
+            writer.append("a", i < 250 ? LIMIT : 0);
+        }
+
+        for (int second = 0; writer.unfinished > 0 && second < 30; second++) {
+            writer.network.heal();
+        }
+
+        assertThat(writer.written.subList(0, 250)).allMatch(append -> append.fate() == Fate.NOT_STORED);
+        assertThat(writer.written.subList(250, 500)).allMatch(Written::isAcknowledged);
     }
 
     private static void run(RandomGenerator random, boolean limitChanges) {

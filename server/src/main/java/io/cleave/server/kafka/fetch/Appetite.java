@@ -18,6 +18,11 @@ public final class Appetite {
         this.usualBytes = usualBytes;
     }
 
+    /** A read that isn't would be cut short if it were larger, and what was already on order would be wasted. */
+    static boolean isQuick(long readNanos) {
+        return readNanos < QUICK_NANOS;
+    }
+
     public int bytesFor(long askedAtNanos) {
         long away = Math.max(QUICK_NANOS / 2, askedAtNanos - answeredAtNanos);
         return (int) Math.max(usualBytes, Math.min((long) LARGEST_FACTOR * usualBytes, lastBytes * QUICK_NANOS / away));

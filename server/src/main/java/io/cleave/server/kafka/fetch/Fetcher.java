@@ -35,6 +35,7 @@ public final class Fetcher {
     private final EventExecutor timer;
     private final Appetite appetite;
     private final ReadAhead ahead;
+    private final PassedOver passedOver = new PassedOver();
 
     /** Least recently used first. */
     private final Map<Integer, Session> sessions = new LinkedHashMap<>(MAX_SESSIONS, 1, true);
@@ -164,6 +165,7 @@ public final class Fetcher {
                 asked,
                 appetite,
                 ahead,
+                passedOver,
                 thread,
                 timer,
                 () -> finished(session));

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -43,6 +44,7 @@ final class Poll {
     private final int askedBytes;
     private final Appetite appetite;
     private final ReadAhead ahead;
+    private final PassedOver passedOver;
     private final FetchedBytes fetched = new FetchedBytes(ByteBufAllocator.DEFAULT);
     private final int minBytes;
     private final long waitNanos;
@@ -56,6 +58,7 @@ final class Poll {
     private boolean worthAnswering;
     private boolean outOfTime;
     private boolean looked;
+    private boolean measured;
     private boolean tookAllDue;
     private boolean provedOwner;
 
@@ -64,6 +67,7 @@ final class Poll {
             FetchRequestData asked,
             Appetite appetite,
             ReadAhead ahead,
+            PassedOver passedOver,
             Executor thread,
             EventExecutor timer,
             Runnable finished) {
@@ -78,7 +82,8 @@ final class Poll {
         incremental = asked.sessionEpoch() > 0;
         this.appetite = appetite;
         this.ahead = ahead;
-        askedBytes = Math.max(0, asked.maxBytes());
+        this.passedOver = passedOver;
+        askedBytes = Math.max(0, Math.min(asked.maxBytes(), request.memory().responseBytesPerSecond()));
         maxBytes = Math.min(askedBytes, api.limits().fetchBytes());
         hopedBytes = Math.min(askedBytes, appetite.bytesFor(request.arrivedAtNanos()));
         minBytes = Math.max(1, Math.min(asked.minBytes(), maxBytes));
@@ -103,7 +108,7 @@ final class Poll {
         if (!due.isEmpty()) {
             attend(due);
         } else if (!worthAnswering && !outOfTime && nanosLeft > 0) {
-            sleep(nanosLeft);
+            measureOrSleep(nanosLeft);
         } else if (!worthAnswering && !looked && session.size() > 0 && (nanosLeft <= 0 || mode != FetchMode.LIVE)) {
             // Silence tells a reader that nothing has changed, which a deposed owner mustn't go on saying.
             // A live reader that cut the wait short has topics to add, and learns nothing from this answer.
@@ -151,6 +156,45 @@ final class Poll {
         }
     }
 
+    /** An estimate goes by a topic's average record, so it may be far too low to keep a reader waiting on. */
+    private void measureOrSleep(long nanos) {
+        List<PollResult> trials = measured || backlogBytes == 0
+                ? List.of()
+                : findings.values().stream()
+                        .filter(PollResult::hasEstimatedBacklog)
+                        .map(PollResult::trial)
+                        .toList();
+        measured = true;
+        if (trials.isEmpty()) {
+            sleep(nanos);
+        } else {
+            reserveThen(() -> measure(trials));
+        }
+    }
+
+    private void measure(List<PollResult> trials) {
+        FetchedBytes scratch = new FetchedBytes(ByteBufAllocator.DEFAULT);
+        var unused = new RecordReader(api.logs(), SystemClock.INSTANCE, thread, scratch, maxBytes)
+                .read(trials)
+                .whenComplete((read, failure) -> thread.execute(() -> {
+                    scratch.close();
+                    giveReservedBack();
+                    trials.forEach(trial ->
+                            Objects.requireNonNull(findings.get(trial.cursor())).measureBy(trial));
+                    backlogBytes = findings.values().stream()
+                            .mapToLong(PollResult::backlogBytes)
+                            .sum();
+                    advance();
+                }));
+    }
+
+    private void reserveThen(Runnable reading) {
+        reservedBytes = maxBytes;
+        if (request.memory().shareOf(api.responses()).take(maxBytes, () -> thread.execute(reading))) {
+            reading.run();
+        }
+    }
+
     private void sleep(long nanos) {
         if (timeout == null) {
             timeout = timer.schedule(this::hurry, nanos, TimeUnit.NANOSECONDS);
@@ -179,6 +223,9 @@ final class Poll {
             provedOwner |= finding.view() != null || finding.error() == Errors.UNKNOWN_TOPIC_OR_PARTITION;
             if (cursor.isNews(finding)) {
                 PollResult earlier = findings.put(cursor, finding);
+                if (earlier != null) {
+                    finding.follow(earlier);
+                }
                 backlogBytes += finding.backlogBytes() - (earlier == null ? 0 : earlier.backlogBytes());
                 worthAnswering |= finding.error() != Errors.NONE || cursor.owesLife();
             } else {
@@ -202,11 +249,10 @@ final class Poll {
             return;
         }
         long startNanos = System.nanoTime();
-        Runnable reading = () -> adoptThenRead(backlogs, startNanos);
-        reservedBytes = maxBytes;
-        if (request.memory().shareOf(api.responses()).take(maxBytes, () -> thread.execute(reading))) {
-            reading.run();
+        if (session.id() == 0) {
+            passedOver.remind(backlogs);
         }
+        reserveThen(() -> adoptThenRead(backlogs, startNanos));
     }
 
     private void adoptThenRead(List<PollResult> backlogs, long startNanos) {
@@ -239,9 +285,12 @@ final class Poll {
                     }
                     long now = System.nanoTime();
                     RequestMetrics.READS.recordShared(now - startNanos);
-                    appetite.answered(PollResult.bytesOf(backlogs), now);
+                    appetite.answered(Appetite.isQuick(now - startNanos) ? PollResult.bytesOf(backlogs) : 0, now);
                     send();
                     release();
+                    if (session.id() == 0) {
+                        passedOver.note(backlogs);
+                    }
                     // The rest of the next response is for topics that have news by then.
                     ahead.answered(
                             backlogs,
@@ -282,6 +331,10 @@ final class Poll {
         if (prepared != null) {
             prepared.close();
         }
+        giveReservedBack();
+    }
+
+    private void giveReservedBack() {
         request.memory().shareOf(api.responses()).giveBack(reservedBytes);
         reservedBytes = 0;
     }

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** What a poll has found out about one topic. */
 final class PollResult {
     private static final long UNKNOWN = -1;
+    private static final long NOT_COUNTED = Long.MIN_VALUE;
 
     private final SessionCursor cursor;
     private final @Nullable TopicView view;
@@ -42,6 +43,10 @@ final class PollResult {
     private int batches;
     private long nextOffset;
     private boolean adopted;
+    private boolean tooLarge;
+
+    /** Of all the topic's bytes, those before the offset. It is worked out once for each poll, so that what is added counts exactly. */
+    private long bytesBefore = NOT_COUNTED;
 
     private volatile long start = UNKNOWN;
 
@@ -129,7 +134,49 @@ final class PollResult {
 
     /** How much a read would give at most. It may be an estimate. */
     long backlogBytes() {
-        return view != null && hasBacklog() ? Math.max(1, Math.min(cursor.bytesBehind(view), cursor.maxBytes())) : 0;
+        return view != null && hasBacklog() ? Math.max(1, Math.min(bytesToEnd() - bytesBefore(), maxBytes)) : 0;
+    }
+
+    /** All that was ever stored before its {@link #end}. It must have a view. */
+    long bytesToEnd() {
+        return Objects.requireNonNull(view).bytesAppended() - view.estimatedBytesFrom(end());
+    }
+
+    private long bytesBefore() {
+        if (bytesBefore == NOT_COUNTED) {
+            bytesBefore = bytesToEnd() - cursor.bytesBehind(Objects.requireNonNull(view));
+        }
+        return bytesBefore;
+    }
+
+    /** It takes the place of an earlier finding of the same poll. */
+    void follow(PollResult earlier) {
+        if (view != null && earlier.view != null && earlier.view.life() == view.life()) {
+            bytesBefore = earlier.bytesBefore();
+        }
+    }
+
+    boolean hasEstimatedBacklog() {
+        return hasBacklog() && !cursor.isAtReportedEnd();
+    }
+
+    /** A copy, to be read only to {@link #measureBy} it. */
+    PollResult trial() {
+        return new PollResult(cursor, Objects.requireNonNull(view), offset, maxBytes);
+    }
+
+    /** If the trial didn't reach the end, waiting would add nothing to what one read gives. */
+    void measureBy(PollResult trial) {
+        bytesBefore = bytesToEnd() - (trial.nextOffset() < end() ? maxBytes : trial.bytes());
+    }
+
+    void nextBatchIsTooLarge() {
+        tooLarge = true;
+    }
+
+    /** Whether its next batch wouldn't have fitted even at the head of its turn. */
+    boolean isTooLarge() {
+        return tooLarge;
     }
 
     boolean hasBacklog() {
@@ -235,6 +282,7 @@ final class PollResult {
 
     void adopt(PollResult earlier) {
         adopted = true;
+        tooLarge = earlier.tooLarge;
         records = earlier.records;
         recordCount = earlier.recordCount;
         batches = earlier.batches;

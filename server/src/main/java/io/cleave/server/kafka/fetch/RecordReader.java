@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads records for a poll's topics until its response is full. It looks up where each topic's {@link Shares share} lies, and
@@ -26,6 +27,8 @@ import java.util.function.Supplier;
 final class RecordReader {
     /** In the order in which they are read. */
     enum Turn {
+        /** No other turn has had room for its next batch. One such topic begins the response, where any size fits. */
+        STARVED,
         /** Its reader keeps up with it. */
         CURRENT,
         /** Its reader has had nothing of it for too long. */
@@ -64,7 +67,9 @@ final class RecordReader {
 
     private volatile long awaitedFromNanos;
     private long locatedAtNanos;
+    private long timedFromNanos;
     private int limitBytes;
+    private int keptBeforeTurn;
     private int adoptedBytes;
     private int keptBytes;
     private long wastedBytes;
@@ -79,6 +84,7 @@ final class RecordReader {
         this.maxBytes = maxBytes;
         startedAtNanos = clock.nanos();
         awaitedFromNanos = startedAtNanos;
+        timedFromNanos = startedAtNanos;
     }
 
     /** Completes on the given thread, or at once. A topic that can't be read gets its own error. */
@@ -106,29 +112,31 @@ final class RecordReader {
                 && backlogs.get(0).cursor().session().id() == 0
                 && backlogs.stream().mapToDouble(Shares::mostBytesOf).sum() > maxBytes;
         boolean isWide = backlogs.size() > Shares.FEW_TOPICS;
+        PollResult leader = longestStarved(backlogs);
         for (PollResult topic : backlogs) {
             keptBytes += topic.bytes();
             if (!topic.hasAdopted()) {
-                // Without a session, nobody knows who has been passed over. Such clients put each topic first in turn.
+                // Clients without a session put each topic first in turn.
                 boolean goesFirst = isTightWithoutSession
                         && (turns.isEmpty() || (!isWide && topic.bytesBehind() < Shares.WORTHWHILE_BYTES));
+                Turn own = topic.cursor().turn(startedAtNanos);
                 turns.computeIfAbsent(
-                                goesFirst ? Turn.URGENT : topic.cursor().turn(startedAtNanos),
+                                topic.equals(leader) ? Turn.STARVED : goesFirst ? Turn.URGENT : own,
                                 absent -> new ArrayList<>())
                         .add(topic);
             }
         }
         adoptedBytes = keptBytes;
         // One topic among many lies thinly in the log, so much of it would be slow to read.
-        int parts = isTightWithoutSession && isWide ? Shares.FEW_TOPICS : 2;
+        boolean isAlone = turns.getOrDefault(Turn.URGENT, List.of()).size() == 1;
+        int parts = isTightWithoutSession && isWide && isAlone ? Shares.FEW_TOPICS : 2;
         CompletableFuture<Void> all = start;
         for (Map.Entry<Turn, List<PollResult>> turn : turns.entrySet()) {
             boolean leavesRoom = turns.keySet().stream()
                     .anyMatch(other -> other.compareTo(turn.getKey()) > 0 && other != Turn.DOUBTFUL);
+            int part = turn.getKey() == Turn.STARVED ? Shares.FEW_TOPICS : parts;
             all = all.thenCompose(before -> takeTurn(
-                    turn.getKey(),
-                    turn.getValue(),
-                    leavesRoom ? keptBytes + (maxBytes - keptBytes) / parts : maxBytes));
+                    turn.getKey(), turn.getValue(), leavesRoom ? keptBytes + (maxBytes - keptBytes) / part : maxBytes));
         }
         return all.thenCompose(read -> findAborts(backlogs))
                 .thenCompose(read -> after(
@@ -136,6 +144,21 @@ final class RecordReader {
                                 .map(topic -> topic.findStart(logs))
                                 .toList()),
                         () -> DONE));
+    }
+
+    private static @Nullable PollResult longestStarved(List<PollResult> topics) {
+        PollResult longest = null;
+        for (PollResult topic : topics) {
+            if (topic.cursor().isStarved()
+                    && !topic.hasAdopted()
+                    && (longest == null
+                            || topic.cursor().passedOverAtNanos()
+                                            - longest.cursor().passedOverAtNanos()
+                                    < 0)) {
+                longest = topic;
+            }
+        }
+        return longest;
     }
 
     private CompletableFuture<Void> findAborts(List<PollResult> topics) {
@@ -150,6 +173,8 @@ final class RecordReader {
 
     private CompletableFuture<Void> takeTurn(Turn turn, List<PollResult> topics, int limit) {
         limitBytes = limit;
+        keptBeforeTurn = keptBytes;
+        timedFromNanos = startedAtNanos;
         full = keptBytes > 0 && (keptBytes >= limit || isLate());
         if (full) {
             return DONE;
@@ -231,7 +256,7 @@ final class RecordReader {
 
     private boolean isLate() {
         long now = clock.nanos();
-        return now - startedAtNanos > TIME_BUDGET_NANOS
+        return now - timedFromNanos > TIME_BUDGET_NANOS
                 || (keptBytes - adoptedBytes >= LARGE_BYTES
                         && now - awaitedFromNanos > AWAITED_NANOS
                         && now - locatedAtNanos > locatedAtNanos - startedAtNanos);
@@ -280,6 +305,13 @@ final class RecordReader {
         }
 
         @Override
+        public boolean hasTime() {
+            synchronized (RecordReader.this) {
+                return keptBytes == keptBeforeTurn || clock.nanos() - locatedAtNanos < TIME_BUDGET_NANOS / 2;
+            }
+        }
+
+        @Override
         public boolean failed(Throwable cause) {
             synchronized (RecordReader.this) {
                 closed = true;
@@ -308,7 +340,15 @@ final class RecordReader {
                 } else if (keptBytes > 0 && keptBytes + size > limitBytes) {
                     closed = true;
                     full = true;
+                    if (keptBeforeTurn + size > limitBytes) {
+                        topic.nextBatchIsTooLarge();
+                    }
                 } else {
+                    if (keptBytes == keptBeforeTurn) {
+                        // The order may have waited long for a link. The rest of it is on its way, and would be sent
+                        // again.
+                        timedFromNanos = clock.nanos();
+                    }
                     keptBytes += size;
                     topic.keep(offset, records, batch, memory, expectedBytes);
                     full |= isLate();

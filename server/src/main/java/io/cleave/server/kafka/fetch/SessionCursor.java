@@ -39,6 +39,9 @@ final class SessionCursor {
     private boolean forgotten;
     private boolean failed;
     private boolean passedOver;
+    private boolean wasCurrent;
+    private boolean overdue;
+    private boolean starved;
     private long passedOverAtNanos;
     private float lastBytesPerRecord;
 
@@ -185,13 +188,40 @@ final class SessionCursor {
             passedOverAtNanos = nowNanos;
         }
         long waited = nowNanos - passedOverAtNanos;
+        overdue = waited > (failed ? RETRY_NANOS : PATIENCE_NANOS);
         if (failed) {
-            return waited < RETRY_NANOS ? RecordReader.Turn.DOUBTFUL : RecordReader.Turn.URGENT;
+            return overdue ? RecordReader.Turn.URGENT : RecordReader.Turn.DOUBTFUL;
         }
-        if (offset == reportedEnd) {
+        wasCurrent |= isAtReportedEnd();
+        if (wasCurrent) {
             return RecordReader.Turn.CURRENT;
         }
-        return waited > PATIENCE_NANOS ? RecordReader.Turn.URGENT : RecordReader.Turn.BEHIND;
+        return overdue ? RecordReader.Turn.URGENT : RecordReader.Turn.BEHIND;
+    }
+
+    boolean isAtReportedEnd() {
+        return offset == reportedEnd;
+    }
+
+    /** Whether it has had a turn, and no records since. */
+    boolean isPassedOver() {
+        return passedOver;
+    }
+
+    long passedOverAtNanos() {
+        return passedOverAtNanos;
+    }
+
+    /** Whether it got nothing although it was overdue, or because its next batch is larger than its turn. */
+    boolean isStarved() {
+        return starved;
+    }
+
+    /** For a fetch without a session, which takes over what the one before it knew. */
+    void wasPassedOver(long atNanos, boolean wasStarved) {
+        passedOver = true;
+        passedOverAtNanos = atNanos;
+        starved = wasStarved;
     }
 
     /** Whether the client would learn anything from this. A live reader has no use for the end of a quiet topic. */
@@ -231,12 +261,17 @@ final class SessionCursor {
         owesReport = false;
         if (finding.hasRecords() || !finding.hasBacklog()) {
             passedOver = false;
+            wasCurrent = false;
+            overdue = false;
+            starved = false;
             failed = finding.error() == Errors.KAFKA_STORAGE_ERROR;
             lastBytesPerRecord = finding.hasRecords() ? (float) finding.bytesPerRecord() : 0;
+        } else {
+            starved |= overdue || finding.isTooLarge();
         }
         reportedDeletedBefore = view == null ? 0 : view.deletedBefore();
         reportedHighWatermark = view == null ? 0 : view.end();
-        bytesAtReportedEnd = view == null ? 0 : view.bytesAppended() - view.estimatedBytesFrom(finding.end());
+        bytesAtReportedEnd = view == null ? 0 : finding.bytesToEnd();
         unread = isLive() && finding.hasBacklog() ? finding.view() : null;
     }
 }

@@ -132,6 +132,23 @@ public final class MemoryPool {
         }
     }
 
+    /** Ends the wait of a {@link #take}. False if it has been granted already. */
+    public boolean withdraw(String machine, Runnable granted) {
+        synchronized (whole) {
+            Queue<Waiter> itsOwn = holder.waiters.get(machine);
+            if (itsOwn == null || !itsOwn.removeIf(waiter -> waiter.granted().equals(granted))) {
+                return false;
+            }
+            if (itsOwn.isEmpty()) {
+                holder.waiters.remove(machine);
+            }
+            if (holder.waiters.isEmpty()) {
+                whole.waiting.remove(holder);
+            }
+            return true;
+        }
+    }
+
     /** Takes the bytes only if all of them are there now. */
     public boolean tryTake(long bytes) {
         synchronized (whole) {

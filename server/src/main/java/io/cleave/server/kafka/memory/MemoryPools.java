@@ -17,6 +17,7 @@ import io.cleave.server.security.Principal;
 public record MemoryPools(
         MemoryPool arrived,
         MemoryPool arriving,
+        EarlyBytes early,
         MemoryPool large,
         MemoryPool entries,
         MemoryPool responses,
@@ -53,6 +54,7 @@ public record MemoryPools(
         return new MemoryPools(
                 arrived.shareOf(principal),
                 arriving.shareOf(principal),
+                early,
                 large.shareOf(principal),
                 entries.shareOf(principal),
                 responses.shareOf(principal),
@@ -68,6 +70,7 @@ public record MemoryPools(
         return new MemoryPools(
                 new MemoryPool(limits.requestBytes() / 2),
                 new MemoryPool(limits.requestBytes() / 2),
+                new EarlyBytes(limits.requestBytes() / 4),
                 new MemoryPool(Math.min(limits.requestBytes(), Limits.MAX_PRODUCE_BYTES)),
                 new MemoryPool(
                         Math.min(Limits.MAX_ENTRY_BYTES, Runtime.getRuntime().maxMemory() / 3)),

@@ -5,7 +5,6 @@ import io.cleave.server.kafka.clients.ClientKind;
 import io.cleave.server.kafka.clients.WrongNodeDetector;
 import io.cleave.server.kafka.memory.IdleConnections;
 import io.cleave.server.kafka.memory.Limits;
-import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.kafka.wire.OpenRequests.Slot;
 import io.cleave.server.net.PendingChannels;
@@ -43,9 +42,6 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
     /** The same, if it has asked nothing but ApiVersions. */
     private static final Duration DISPENSABLE_IF_UNUSED = Duration.ofSeconds(1);
-
-    private static final Duration TIMEOUT = Duration.ofSeconds(30);
-    private static final Duration TIMEOUT_WHILE_OTHERS_WAIT = Duration.ofSeconds(2);
 
     private final Channel channel;
     private final WrongNodeDetector wrongNode = new WrongNodeDetector();
@@ -275,20 +271,20 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void dropIfStalled() {
-        outbox.excuseHeldAnswers();
+        inbox.tick();
+        outbox.tick();
         place.setIdle(outbox.isEmpty()
                 && !inbox.isThrottled()
                 && hasHadNothingToDoFor(used ? DISPENSABLE : DISPENSABLE_IF_UNUSED));
-        Slot arriving = inbox.arriving();
-        if (arriving != null && isOlder(inbox.progressAtNanos(), timeout(arriving.budget))) {
+        if (inbox.hasStalled()) {
             hangUp("its request is arriving too slowly");
-        } else if (!outbox.isEmpty() && isOlder(outbox.progressAtNanos(), timeout(budgets.responses()))) {
+        } else if (outbox.hasStalled()) {
             hangUp("it isn't taking its responses");
         } else if (open.isStuckOnAppend(nanos() - ForgottenRequests.AFTER.toNanos())) {
             hangUp("its append went unanswered");
         } else if (hasHadNothingToDoFor(IDLE)) {
             channel.close();
-        } else if (open.hasFetchInTheWay(nanos() - TIMEOUT_WHILE_OTHERS_WAIT.toNanos())) {
+        } else if (open.hasFetchInTheWay(nanos() - Progress.PATIENCE_WHILE_OTHERS_WAIT.toNanos())) {
             handler.hurry();
         } else {
             retirable.tick();
@@ -297,10 +293,6 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
     private boolean hasHadNothingToDoFor(Duration time) {
         return open.isEmpty() && !inbox.isAwaitingBudget() && isOlder(outbox.progressAtNanos(), time);
-    }
-
-    private static Duration timeout(MemoryPool budget) {
-        return budget.isContended() ? TIMEOUT_WHILE_OTHERS_WAIT : TIMEOUT;
     }
 
     private boolean isOlder(long sinceNanos, Duration limit) {

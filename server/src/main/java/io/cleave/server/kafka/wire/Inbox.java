@@ -31,12 +31,14 @@ final class Inbox {
     private final OpenRequests open;
     private final Throttler throttler = new Throttler();
     private final Frames frames = new Frames();
+    private final Progress progress = new Progress();
     private final Runnable gateOpened;
     private final String machine;
 
     /** The request that is admitted and still arriving. */
     private @Nullable Slot arriving;
 
+    private @Nullable WaitingRequest waiting;
     private boolean awaitingBudget;
 
     /** Whether the waiting request has its turn among large appends, once it is resumed. */
@@ -47,8 +49,6 @@ final class Inbox {
     /** While this is set, the client is over its quota, and no request of its is begun. */
     private @Nullable ScheduledFuture<?> throttled;
 
-    private long progressAtNanos;
-    private long bytesSinceProgress;
     private long reads;
     private boolean closed;
 
@@ -62,9 +62,8 @@ final class Inbox {
 
     void received(ByteBuf bytes) {
         reads++;
-        bytesSinceProgress += bytes.readableBytes();
-        if (bytesSinceProgress > Limits.MAX_REQUEST_BYTES) {
-            noteProgress(connection.nanos());
+        if (arriving != null || waiting != null) {
+            progress.moved(bytes.readableBytes(), connection.nanos());
         }
         frames.add(channel.alloc(), bytes);
         startRequests();
@@ -76,6 +75,10 @@ final class Inbox {
             throttled.cancel(false);
         }
         frames.discard();
+        if (waiting != null) {
+            waiting.abandon();
+            waiting = null;
+        }
         dropArriving();
     }
 
@@ -92,14 +95,21 @@ final class Inbox {
         return awaitingBudget;
     }
 
-    @Nullable
-    Slot arriving() {
-        return arriving;
+    /** A client isn't to blame for a request that isn't being read. */
+    boolean hasStalled() {
+        Slot slot = beingRead();
+        return slot != null && progress.hasStalled(connection.nanos(), slot.budget.isContended());
     }
 
-    /** When the arriving request was admitted, or last completed as many bytes as an ordinary one may have. */
-    long progressAtNanos() {
-        return progressAtNanos;
+    /** Nothing tells a waiting request that there is memory to read more of it. */
+    void tick() {
+        if (waiting != null) {
+            startRequests();
+        }
+    }
+
+    private @Nullable Slot beingRead() {
+        return waiting != null && waiting.isBeingRead() ? waiting.slot : arriving;
     }
 
     void throttle(long nanos) {
@@ -132,7 +142,7 @@ final class Inbox {
 
     void startRequests() {
         try {
-            while (channel.isOpen() && (arriving != null || admitNext())) {
+            while (channel.isOpen() && (arriving != null || admitEarly() || admitNext())) {
                 ByteBuffer frame = frames.take();
                 if (frame == null) {
                     break;
@@ -148,7 +158,7 @@ final class Inbox {
             connection.hangUp(String.valueOf(e.getMessage()));
         }
         frames.tidy();
-        channel.config().setAutoRead(arriving != null || hasRoom());
+        channel.config().setAutoRead(beingRead() != null || hasRoom());
     }
 
     private void dropArriving() {
@@ -207,11 +217,35 @@ final class Inbox {
             slot.endGarbage = connection.budgets.wide().begin(principal.name(), length, connection.nanos());
             slot.whenReleased(slot.endGarbage);
         }
-        awaitingBudget = !budget.take(slot.cost, machine, () -> connection.post(() -> admitAfterWait(slot)));
-        if (!awaitingBudget) {
+        Runnable granted = () -> connection.post(() -> admitAfterWait(slot));
+        if (budget.take(slot.cost, machine, granted)) {
             admit(slot);
+            return true;
         }
-        return !awaitingBudget;
+        awaitingBudget = true;
+        if (!frames.isWhole(length) && length <= Limits.MAX_REQUEST_BYTES) {
+            waiting = new WaitingRequest(connection, slot, machine, granted);
+        }
+        return admitEarly();
+    }
+
+    private boolean admitEarly() {
+        WaitingRequest request = waiting;
+        if (request == null) {
+            return false;
+        }
+        if (!request.isBeingRead()) {
+            progress.begin(connection.nanos());
+        }
+        boolean whole = frames.isWhole(request.slot.requestBytes());
+        request.hasCome(frames.unreadBytes(), whole);
+        if (!whole || !request.overtake()) {
+            return false;
+        }
+        waiting = null;
+        awaitingBudget = false;
+        admit(request.slot);
+        return true;
     }
 
     private void resume() {
@@ -222,6 +256,10 @@ final class Inbox {
     }
 
     private void admitAfterWait(Slot slot) {
+        if (waiting != null) {
+            waiting.hasItsTurn();
+            waiting = null;
+        }
         awaitingBudget = false;
         if (closed) {
             slot.release();
@@ -235,14 +273,9 @@ final class Inbox {
         connection.busy();
         open.admit(slot);
         slot.admittedAtNanos = connection.nanos();
-        noteProgress(slot.admittedAtNanos);
+        progress.begin(slot.admittedAtNanos);
         arriving = slot;
         frames.admit();
-    }
-
-    private void noteProgress(long nowNanos) {
-        progressAtNanos = nowNanos;
-        bytesSinceProgress = 0;
     }
 
     private void pause(long nanos) {

@@ -9,6 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 
 /** Sends a connection's responses in the order of their requests, and counts their memory until they have left. */
 final class Outbox {
@@ -17,15 +18,22 @@ final class Outbox {
     /** While the process is far over its budget for responses. This is what bounds the sum of small ones. */
     private static final int MAX_UNSENT_BYTES_WHEN_SHORT = 32 << 10;
 
+    private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
+    static final int LEAST_BYTES_PER_SECOND = 64 << 10;
+
     private final Connection connection;
     private final Channel channel;
     private final OpenRequests open;
     private final LargeResponses.Account toQueries;
     private final LargeResponses.Account toAppends;
 
+    private volatile int bytesPerSecond = Integer.MAX_VALUE;
+
     // These belong to the I/O thread.
+    private final Progress progress = new Progress();
     private long unsentBytes;
-    private long progressAtNanos;
+    private long takenBytes;
+    private boolean hasLookedAtSocket;
     private boolean flushDue;
     private boolean closed;
 
@@ -37,7 +45,7 @@ final class Outbox {
         .new Account(connection.principal().name());
         toAppends = connection.budgets.toAppends()
         .new Account(connection.principal().name());
-        progressAtNanos = connection.nanos();
+        progress.begin(connection.nanos());
     }
 
     void close() {
@@ -51,17 +59,45 @@ final class Outbox {
         return unsentBytes == 0;
     }
 
-    /** When a response last left, or the first of those that are unsent came. */
+    /** When part of a response last left, or the first of those that are unsent came. */
     long progressAtNanos() {
-        return progressAtNanos;
+        return progress.movedAtNanos();
+    }
+
+    /** From any thread. What its client has lately taken in a second, if a response took longer than that. */
+    int bytesPerSecond() {
+        return bytesPerSecond;
+    }
+
+    void tick() {
+        if (isEmpty()) {
+            return;
+        }
+        long taken = SlicedWrites.takenBy(channel);
+        // What a socket takes at first only fills its buffer, so that is no sign of a reader.
+        progress.moved(hasLookedAtSocket ? taken - takenBytes : 0, connection.nanos());
+        takenBytes = taken;
+        hasLookedAtSocket = true;
+        excuseHeldAnswers();
+    }
+
+    boolean hasStalled() {
+        return !isEmpty()
+                && progress.hasStalled(
+                        connection.nanos(), connection.budgets.responses().isContended());
+    }
+
+    private void beginNextResponse(long nowNanos) {
+        progress.begin(nowNanos);
+        hasLookedAtSocket = false;
     }
 
     /** A client isn't to blame for answers that wait here behind an earlier request, but may not keep memory that is getting short. */
-    void excuseHeldAnswers() {
+    private void excuseHeldAnswers() {
         MemoryPool responses = connection.budgets.responses();
         boolean canSpare = unsentBytes <= LargeResponses.SMALL_BYTES || responses.isMostlyFree();
         if (open.holdsBack(unsentBytes) && canSpare && !responses.isContended()) {
-            progressAtNanos = connection.nanos();
+            beginNextResponse(connection.nanos());
         }
     }
 
@@ -103,7 +139,7 @@ final class Outbox {
             return;
         }
         if (unsentBytes == 0) {
-            progressAtNanos = connection.nanos();
+            beginNextResponse(connection.nanos());
         }
         unsentBytes += response.readableBytes();
         connection.budgets.responses().charge(response.readableBytes());
@@ -131,13 +167,24 @@ final class Outbox {
         connection.inbox().startRequests();
     }
 
+    private void notePace(int bytes, long nanos) {
+        if (bytes > LEAST_BYTES_PER_SECOND && nanos > SECOND_NANOS) {
+            bytesPerSecond = (int) Math.max(LEAST_BYTES_PER_SECOND, bytes * SECOND_NANOS / nanos);
+        } else if (bytes > bytesPerSecond / 4 && nanos < SECOND_NANOS / 2) {
+            int before = bytesPerSecond;
+            bytesPerSecond = (int) Math.min(Integer.MAX_VALUE, 2L * before);
+        }
+    }
+
     private void sent(Slot slot, int bytes) {
         boolean mayHaveBeenFull = unsentBytes >= MAX_UNSENT_BYTES_WHEN_SHORT;
         if (slot.largeBytes > 0) {
             account(slot).giveBack(slot.largeBytes);
         }
         unsentBytes -= bytes;
-        progressAtNanos = connection.nanos();
+        long now = connection.nanos();
+        notePace(bytes, now - progress.beganAtNanos());
+        beginNextResponse(now);
         connection.budgets.responses().giveBack(bytes);
         if (mayHaveBeenFull) {
             connection.post(connection.inbox()::startRequests);

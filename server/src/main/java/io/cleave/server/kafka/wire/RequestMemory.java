@@ -5,6 +5,7 @@ import io.cleave.server.kafka.memory.CostlyRequests;
 import io.cleave.server.kafka.memory.LargeResponses;
 import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.wire.OpenRequests.Slot;
+import io.cleave.server.security.Throttles;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -23,6 +24,13 @@ public final class RequestMemory {
 
     public MemoryPool shareOf(MemoryPool pool) {
         return pool.shareOf(connection.principal());
+    }
+
+    /** What the client's link and its token's quota let through in a second, as far as is known. A fetch should bring no more. */
+    public int responseBytesPerSecond() {
+        Throttles throttles = connection.throttlesFor(request.api());
+        long allowed = throttles == null ? Long.MAX_VALUE : throttles.reads().bytesPerSecond();
+        return (int) Math.min(connection.outbox().bytesPerSecond(), Math.max(Outbox.LEAST_BYTES_PER_SECOND, allowed));
     }
 
     /** For the I/O thread, before any work on the request. */

@@ -1,9 +1,12 @@
 package io.cleave.server.kafka.wire;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.nio.AbstractNioChannel;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -19,11 +22,25 @@ public final class SlicedWrites extends ChannelOutboundHandlerAdapter {
 
     private final Queue<Write> waiting = new ArrayDeque<>(0);
     private boolean slicing;
+    private long passedBytes;
+
+    /** About how many bytes the socket has ever taken. It first offers more, since the kernel tells of room only once a third of its buffer is free. */
+    static long takenBy(Channel channel) {
+        if (channel.isActive() && channel.unsafe() instanceof AbstractNioChannel.NioUnsafe socket) {
+            socket.forceFlush();
+        }
+        SlicedWrites writes = channel.pipeline().get(SlicedWrites.class);
+        ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
+        return writes == null || unsent == null
+                ? 0
+                : writes.passedBytes - unsent.totalPendingWriteBytes() + unsent.currentProgress();
+    }
 
     @Override
     public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
         ByteBuf bytes = (ByteBuf) message;
         if (!slicing && bytes.readableBytes() <= SLICE_BYTES) {
+            passedBytes += bytes.readableBytes();
             context.write(bytes, promise);
             return;
         }
@@ -38,11 +55,13 @@ public final class SlicedWrites extends ChannelOutboundHandlerAdapter {
     private void sendSlice(ChannelHandlerContext context) {
         for (Write next = waiting.peek(); next != null; next = waiting.peek()) {
             if (next.bytes().readableBytes() > SLICE_BYTES && context.channel().isActive()) {
+                passedBytes += SLICE_BYTES;
                 context.writeAndFlush(next.bytes().readRetainedSlice(SLICE_BYTES))
                         .addListener(sent -> goOn(context, sent.isSuccess()));
                 return;
             }
             waiting.remove();
+            passedBytes += next.bytes().readableBytes();
             context.write(next.bytes(), next.promise());
         }
         slicing = false;

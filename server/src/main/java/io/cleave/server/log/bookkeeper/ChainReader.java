@@ -18,6 +18,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -28,8 +29,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.apache.bookkeeper.client.api.LedgerEntries;
 import org.apache.bookkeeper.client.api.ReadHandle;
+import org.apache.bookkeeper.net.BookieId;
 
 /**
  * Reads entries from BookKeeper, on a thread of its own. Those who want the same entry share one read. After a failure it
@@ -46,7 +47,8 @@ final class ChainReader {
         RECORD
     }
 
-    private record Waiter<T>(Function<ByteBuf, T> extract, CompletableFuture<T> result, long deadlineNanos) {
+    private record Waiter<T>(
+            Function<ByteBuf, T> extract, CompletableFuture<T> result, Priority priority, long deadlineNanos) {
         void serve(ByteBuf frame) {
             try {
                 result.complete(extract.apply(frame));
@@ -64,6 +66,7 @@ final class ChainReader {
     private final ByteBufAllocator allocator;
     private final int maxInFlight;
     private final EntryCache cache;
+    private final CopyReads copies;
     private final Map<Key, List<Waiter<?>>> waiters = new HashMap<>();
     private final Deque<Key> queuedEntries = new ArrayDeque<>();
     private final Deque<Key> queuedRecords = new ArrayDeque<>();
@@ -86,12 +89,13 @@ final class ChainReader {
         this.allocator = allocator;
         // Each read brings a whole entry, where the built-in engine's bring mostly single records.
         maxInFlight = budget.readsInFlight() / 4;
+        copies = new CopyReads(loop);
         cache = new EntryCache(2L * budget.tailBytes());
     }
 
     /** On any thread. {@code extract} is given the {@link EntryFrame}, and must not keep it. */
     <T> CompletableFuture<T> read(long logId, long entry, Priority priority, Function<ByteBuf, T> extract) {
-        Waiter<T> waiter = new Waiter<>(extract, new CompletableFuture<>(), loop.nanos() + DEADLINE_NANOS);
+        Waiter<T> waiter = new Waiter<>(extract, new CompletableFuture<>(), priority, loop.nanos() + DEADLINE_NANOS);
         loop.execute(() -> enqueue(new Key(logId, entry), priority, waiter));
         return waiter.result();
     }
@@ -99,7 +103,8 @@ final class ChainReader {
     /** What the writer knew when it sent the last entry that BookKeeper has confirmed. */
     CompletableFuture<Long> knownDurable(long logId, Ledger open) {
         return handles.of(open)
-                .thenCompose(ReadHandle::readLastAddConfirmedAsync)
+                .thenCompose(handle ->
+                        handle.readLastAddConfirmedAsync().orTimeout(ClientSettings.SILENT_SECONDS, TimeUnit.SECONDS))
                 .thenCompose(last -> last < 0
                         ? CompletableFuture.completedFuture(open.first())
                         : read(logId, open.first() + last, Priority.WHOLE_ENTRY, EntryFrame::durable));
@@ -183,22 +188,26 @@ final class ChainReader {
         if (holder.isEmpty()) {
             return CompletableFuture.failedFuture(new IOException("the store is away or knows of no such entry"));
         }
-        long id = key.entry() - holder.get().first();
-        return handles.of(holder.get())
-                .thenCompose(handle -> handle.readUnconfirmedAsync(id, id))
-                .thenApply(entries -> copyOf(entries, id, key));
+        return handles.of(holder.get()).thenComposeAsync(handle -> fetch(key, holder.get(), handle), loop);
+    }
+
+    private CompletableFuture<ByteBuf> fetch(Key key, Ledger ledger, ReadHandle handle) {
+        long id = key.entry() - ledger.first();
+        List<BookieId> holders = new ArrayList<>(handle.getLedgerMetadata().getEnsembleAt(id));
+        Collections.rotate(holders, (int) -(id % holders.size()));
+        boolean urgent = Objects.requireNonNull(waiters.get(key)).stream()
+                .anyMatch(waiter -> waiter.priority() == Priority.WHOLE_ENTRY);
+        StockBookies bookies = handles.bookiesOf(ledger);
+        return copies.read(holders, urgent, bookie -> bookies.readPayload(bookie, id, frame -> copyOf(frame, key)));
     }
 
     /** BookKeeper's buffer is a slice of a larger one from the network, which the cache must not hold on to. */
-    private ByteBuf copyOf(LedgerEntries entries, long id, Key key) {
-        try (entries) {
-            ByteBuf frame = entries.getEntry(id).getEntryBuffer();
-            if (!EntryFrame.holds(frame, key.entry())) {
-                throw new IllegalStateException("the ledger has another entry in its place");
-            }
-            int bytes = frame.readableBytes();
-            return allocator.directBuffer(bytes, bytes).writeBytes(frame, frame.readerIndex(), bytes);
+    private ByteBuf copyOf(ByteBuf frame, Key key) {
+        if (!EntryFrame.holds(frame, key.entry())) {
+            throw new IllegalStateException("the ledger has another entry in its place");
         }
+        int bytes = frame.readableBytes();
+        return allocator.directBuffer(bytes, bytes).writeBytes(frame, frame.readerIndex(), bytes);
     }
 
     private boolean hasExpired(Key key) {

@@ -152,6 +152,11 @@ public final class LedgerClient implements AutoCloseable {
         return call("open ledger " + ledger.externalId(), client -> open(client, ledger, false));
     }
 
+    /** For a ledger that has been opened. */
+    StockBookies bookiesOf(Ledger ledger) {
+        return new StockBookies(connected.join(), settings, ledger.externalId(), password(ledger.id()));
+    }
+
     /** Fences and closes a ledger, unless it is closed already, and says how many entries it has. */
     CompletableFuture<Long> recover(Ledger ledger) {
         return recover(ledger, Long.MAX_VALUE);

@@ -54,6 +54,11 @@ final class ReadHandles {
                         (id, old) -> old == null || old.isCompletedExceptionally() ? client.open(ledger) : old);
     }
 
+    /** For a ledger whose handle it has given. */
+    StockBookies bookiesOf(Ledger ledger) {
+        return client.bookiesOf(ledger);
+    }
+
     /** Blocks, and opens one at a time. One that can't be opened holds up no other, unless none can be. */
     void keepNewest(List<Chain> chains, int most, Scheduler scheduler)
             throws InterruptedException, ExecutionException, TimeoutException {

@@ -8,6 +8,10 @@ import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.client.api.WriteFlag;
@@ -63,13 +67,42 @@ final class StockBookies {
 
     /** Empty if the bookie has no such entry. For a given id, a damaged one is as good as none. */
     CompletableFuture<Optional<Entry>> read(BookieId bookie, long id) {
-        CompletableFuture<Optional<Entry>> found = new CompletableFuture<>();
+        CompletableFuture<Optional<Entry>> found = read(
+                bookie,
+                id,
+                BookieProtocol.FLAG_HIGH_PRIORITY,
+                (entry, payload) -> new Entry(
+                        entry.getLong(ID_AT),
+                        entry.getLong(CONFIRMED_AT),
+                        entry.getLong(LENGTH_AT),
+                        ByteBufUtil.getBytes(payload)));
+        return found.orTimeout(ClientSettings.SILENT_SECONDS, TimeUnit.SECONDS)
+                .exceptionallyCompose(cause -> CompletableFuture.failedFuture(
+                        cause instanceof TimeoutException
+                                ? failure(bookie, BKException.Code.TimeoutException)
+                                : cause));
+    }
+
+    /** The same for a reader, who may wait longer. {@code copy} is lent the payload. */
+    CompletableFuture<Optional<ByteBuf>> readPayload(BookieId bookie, long id, UnaryOperator<ByteBuf> copy) {
+        return read(bookie, id, BookieProtocol.FLAG_NONE, (entry, payload) -> copy.apply(payload));
+    }
+
+    private <T> CompletableFuture<Optional<T>> read(
+            BookieId bookie, long id, int flags, BiFunction<ByteBuf, ByteBuf, T> take) {
+        CompletableFuture<Optional<T>> found = new CompletableFuture<>();
         bookies.readEntry(
                 bookie,
                 ledgerId,
                 id,
                 (code, ledger, entryId, stored, context) -> {
-                    Optional<Entry> entry = code == BKException.Code.OK ? unwrap(id, stored) : Optional.empty();
+                    Optional<T> entry;
+                    try {
+                        entry = code == BKException.Code.OK ? unwrap(id, stored, take) : Optional.empty();
+                    } catch (RuntimeException e) {
+                        found.completeExceptionally(e);
+                        return;
+                    }
                     boolean damaged = code == BKException.Code.OK || code == BKException.Code.ReadException;
                     if (entry.isPresent() || isAbsence(code) || (damaged && id != LAST)) {
                         found.complete(entry);
@@ -78,7 +111,7 @@ final class StockBookies {
                     }
                 },
                 null,
-                BookieProtocol.FLAG_HIGH_PRIORITY,
+                flags,
                 null,
                 false);
         return found;
@@ -116,15 +149,14 @@ final class StockBookies {
         return stored;
     }
 
-    private Optional<Entry> unwrap(long wanted, ByteBuf stored) {
+    private <T> Optional<T> unwrap(long wanted, ByteBuf stored, BiFunction<ByteBuf, ByteBuf, T> take) {
         if (stored.readableBytes() < DigestManager.METADATA_LENGTH) {
             return Optional.empty();
         }
         ByteBuf entry = stored.slice();
         long id = wanted == LAST ? entry.getLong(ID_AT) : wanted;
         try {
-            byte[] payload = ByteBufUtil.getBytes(digests.verifyDigestAndReturnData(id, entry.slice()));
-            return Optional.of(new Entry(id, entry.getLong(CONFIRMED_AT), entry.getLong(LENGTH_AT), payload));
+            return Optional.of(take.apply(entry, digests.verifyDigestAndReturnData(id, entry.slice())));
         } catch (BKException.BKDigestMatchException damaged) {
             return Optional.empty();
         }

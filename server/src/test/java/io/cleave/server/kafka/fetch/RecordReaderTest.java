@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -90,6 +91,64 @@ class RecordReaderTest implements Clock, Logs.Listener {
             findings = PollResult.restOf(findings);
         }
         assertThat(served).hasSize(400);
+    }
+
+    /** Topics of any batch size and backlog, some of which get a record before every fetch. */
+    @Test
+    void noTopicWithABacklogIsPassedOverForLong() {
+        for (int seed = 0; seed < Integer.getInteger("fetch.seeds", 12); seed++) {
+            Random random = new Random(seed);
+            session = new Session(seed % 2, false, false, new Watches(), Runnable::run);
+            List<Followed> all = IntStream.range(0, 8)
+                    .mapToObj(i -> new Followed("t" + i, random))
+                    .toList();
+            PassedOver passedOver = new PassedOver();
+            for (int fetch = 0; fetch < 60; fetch++) {
+                nanos += Duration.ofMillis(100).toNanos();
+                List<PollResult> findings = all.stream().map(Followed::look).toList();
+                List<PollResult> backlogs =
+                        findings.stream().filter(PollResult::hasBacklog).toList();
+                passedOver.remind(backlogs);
+                read(backlogs, 5000);
+                for (int i = 0; i < all.size(); i++) {
+                    assertThat(all.get(i).fetchesMissed(findings.get(i)))
+                            .as("seed %d", seed)
+                            .isLessThan(8 + all.size());
+                }
+                passedOver.note(session.id() == 0 ? backlogs : List.of());
+            }
+        }
+    }
+
+    private final class Followed {
+        private final Topic topic;
+        private final int batchBytes;
+        private final boolean busy;
+        private SessionCursor cursor;
+        private long offset;
+        private int missed;
+
+        Followed(String name, Random random) {
+            topic = Topic.created(name);
+            cursor = new SessionCursor(session, PartitionRef.named(name));
+            batchBytes = new int[] {100, 100, 1000, 3000, 9000}[random.nextInt(5)];
+            busy = random.nextBoolean();
+            store(topic, name, random.nextBoolean() ? 1 : 100, batchBytes);
+        }
+
+        PollResult look() {
+            store(topic, cursor.partition().topic(), busy ? 1 : 0, batchBytes);
+            cursor = session.id() == 0 ? new SessionCursor(session, cursor.partition()) : cursor;
+            cursor.moveTo(offset, 1 << 20);
+            return new PollResult(cursor, topic.view());
+        }
+
+        int fetchesMissed(PollResult finding) {
+            cursor.reported(finding);
+            offset = finding.nextOffset();
+            missed = finding.hasBacklog() && !finding.hasRecords() ? missed + 1 : 0;
+            return missed;
+        }
     }
 
     @Test
@@ -184,14 +243,20 @@ class RecordReaderTest implements Clock, Logs.Listener {
 
     private PollResult behind(String name, int batches, int batchBytes) {
         Topic topic = Topic.created(name);
+        store(topic, name, batches, batchBytes);
+        SessionCursor cursor = new SessionCursor(session, PartitionRef.named(name));
+        cursor.moveTo(0, 1 << 20);
+        return new PollResult(cursor, topic.view());
+    }
+
+    private void store(Topic topic, String name, int batches, int batchBytes) {
         for (int i = 0; i < batches; i++) {
             ByteBuffer batch = ByteBuffer.allocate(batchBytes);
             topic.store(new Append(name, topic.hash(), Append.NO_PRODUCER, 0, 0, 1, 0, batch), log, 0);
         }
-        log.flushEntry();
-        SessionCursor cursor = new SessionCursor(session, PartitionRef.named(name));
-        cursor.moveTo(0, 1 << 20);
-        return new PollResult(cursor, topic.view());
+        if (batches > 0) {
+            log.flushEntry();
+        }
     }
 
     private void read(List<PollResult> findings, int maxBytes) {

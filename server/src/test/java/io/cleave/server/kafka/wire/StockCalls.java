@@ -42,10 +42,15 @@ record StockCalls(LoneNode node, Duration step) {
                 .get(0);
     }
 
-    ApiMessage call(ApiMessage request, int version) {
+    RequestHeader send(ApiMessage request, int version) {
         RequestHeader header = new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, "test", 0);
         ByteBuffer body = RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) version);
         node.channel.writeInbound(Unpooled.buffer().writeInt(body.remaining()).writeBytes(body));
+        return header;
+    }
+
+    ApiMessage call(ApiMessage request, int version) {
+        RequestHeader header = send(request, version);
         for (int turn = 0; turn < 100 && node.channel.outboundMessages().isEmpty(); turn++) {
             node.pass(step);
         }

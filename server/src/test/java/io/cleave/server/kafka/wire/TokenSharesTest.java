@@ -86,16 +86,67 @@ class TokenSharesTest {
     }
 
     @Test
-    void oneClientsStalledRequestsKeepAnotherOfItsTokenWaiting() {
-        new Client("a").channel.writeInbound(frame(900 * KIB).writerIndex(40 * KIB));
+    void aRequestThatComesQuicklyPassesItsOwnTokensStalledOnes() {
+        for (int i = 0; i < 20; i++) {
+            new Client("a").channel.writeInbound(frame(900 * KIB).writerIndex(40 * KIB));
+        }
         Client honest = new Client("a");
         ByteBuf large = frame(100 * KIB);
 
         honest.channel.writeInbound(large.readRetainedSlice(50 * KIB), large);
 
+        assertThat(honest.started).hasSize(1);
+    }
+
+    @Test
+    void requestsThatArriveSlowlyAreAllServedWhileOthersWaitAndGiveTheirMemoryBack() {
+        List<ByteBuf> requests = new ArrayList<>();
+        for (int i = 0; i < 12; i++) {
+            requests.add(frame((100 + 20 * i) * KIB));
+            new Client("a").channel.writeInbound(requests.get(i).readRetainedSlice(40 * KIB));
+        }
+        for (int second = 0; second < 200; second++) {
+            for (int i = 0; i < requests.size(); i++) {
+                Client client = clients.get(i);
+                ByteBuf rest = requests.get(i);
+                if (rest.isReadable() && client.channel.config().isAutoRead()) {
+                    client.channel.writeInbound(rest.readBytes(Math.min(20 * KIB, rest.readableBytes())));
+                    client.started.forEach(KafkaRequest::answerNothing);
+                }
+                client.pass(1);
+                assertThat(client.channel.isOpen()).isTrue();
+            }
+        }
+
+        assertThat(clients).allMatch(client -> client.started.size() == 1);
+        assertThat(budgets.arriving().used()).isZero();
+        assertThat(budgets.early().new Account("a", "", 375 * KIB).growTo(375 * KIB))
+                .isTrue();
+    }
+
+    @Test
+    void aRequestThatOnlyCreepsMakesWayForOthers() {
+        Client creeping = new Client("a");
+        ByteBuf request = frame(900 * KIB);
+        creeping.channel.writeInbound(request.readRetainedSlice(40 * KIB));
+        new Client("a").channel.writeInbound(frame(900 * KIB).writerIndex(40 * KIB));
+
+        for (int second = 0; second < 100 && creeping.channel.isOpen(); second++) {
+            creeping.channel.writeInbound(request.readBytes(4 * KIB));
+            creeping.pass(1);
+        }
+
+        assertThat(creeping.channel.isOpen()).isFalse();
+    }
+
+    @Test
+    void oneClientsUnreadResponsesKeepTheFetchesOfItsTokenWaiting() {
+        leaveResponsesUnread("a");
+        Client honest = new Client("a").send(10);
+
         KnownBug.stillShows(
                 "clients-of-one-token-share-memory",
-                () -> assertThat(honest.started).isNotEmpty());
+                () -> assertThat(honest.mayBuildResponse()).isTrue());
     }
 
     @Test
@@ -104,7 +155,8 @@ class TokenSharesTest {
             new Client("a").channel.writeInbound(frame(900 * KIB).writerIndex(40 * KIB));
         }
         Client honest = new Client("a", "127.0.0.2");
-        ByteBuf large = frame(100 * KIB);
+        // Too large to be read before its turn.
+        ByteBuf large = frame(400 * KIB);
         honest.channel.writeInbound(large.readRetainedSlice(50 * KIB), large);
 
         for (int round = 0; round < 3; round++) {

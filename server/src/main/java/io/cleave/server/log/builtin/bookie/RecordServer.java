@@ -9,11 +9,14 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
-import io.netty.handler.timeout.WriteTimeoutHandler;
 import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +29,8 @@ public final class RecordServer extends SimpleChannelInboundHandler<ByteBuf> {
     private static final int FIRST_FRAME_BYTES = 16 << 10;
     private static final int FRAME_BYTES = 256 << 10;
 
-    /** A reader that takes nothing for so long gives its memory back. */
-    private static final int WRITE_SECONDS = 5;
+    /** A reader that takes nothing for twice so long gives its memory back. */
+    private static final int WRITE_CHECK_MILLIS = 2500;
 
     /** The caller hangs up first. */
     private static final int IDLE_SECONDS = 120;
@@ -49,7 +52,14 @@ public final class RecordServer extends SimpleChannelInboundHandler<ByteBuf> {
                 .addListener(left -> threads.register(link).addListener(moved -> {
                     if (moved.isSuccess()) {
                         link.pipeline()
-                                .addFirst(new WriteTimeoutHandler(WRITE_SECONDS), new ReadTimeoutHandler(IDLE_SECONDS));
+                                .addFirst(
+                                        new IdleStateHandler(
+                                                /* observeOutput= */ true,
+                                                0,
+                                                WRITE_CHECK_MILLIS,
+                                                0,
+                                                TimeUnit.MILLISECONDS),
+                                        new ReadTimeoutHandler(IDLE_SECONDS));
                         link.writeAndFlush(RecordFrames.ready(link.alloc()))
                                 .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
                     }
@@ -61,6 +71,15 @@ public final class RecordServer extends SimpleChannelInboundHandler<ByteBuf> {
         RecordFrames.Frame frame = RecordFrames.check(bytes);
         RecordOrder order = frame.asOrder();
         records.serve(order, new Answer(context.channel(), frame.order(), order));
+    }
+
+    /** The first event says only that no frame has left whole. Later ones say that no byte has left. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        ChannelOutboundBuffer unsent = context.channel().unsafe().outboundBuffer();
+        if (event instanceof IdleStateEvent idle && !idle.isFirst() && unsent != null && !unsent.isEmpty()) {
+            context.pipeline().firstContext().close();
+        }
     }
 
     @Override

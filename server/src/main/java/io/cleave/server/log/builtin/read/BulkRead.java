@@ -5,6 +5,7 @@ import io.cleave.core.log.RecordRequest;
 import io.cleave.core.log.RecordSink;
 import io.cleave.core.log.SingleReads;
 import io.cleave.server.log.builtin.read.CopyChooser.Source;
+import io.cleave.server.log.builtin.read.OrderQueue.Trip;
 import io.cleave.server.log.builtin.wire.EntryIds;
 import io.cleave.server.log.builtin.wire.Envelope;
 import io.cleave.server.log.builtin.wire.RecordOrder;
@@ -29,6 +30,11 @@ final class BulkRead {
     /** When no bookie will serve in bulk, so many are read singly before they are tried again. */
     private static final int SINGLY_AT_MOST = 256;
 
+    /** A bookie whose link is full has no memory for more answers. Single reads would only add to what that link carries. */
+    private static final long BUSY_PAUSE_MILLIS = 100;
+
+    private static final int MOST_BUSY_PAUSES = 100;
+
     private final BulkReader reader;
     private final RecordRequest request;
     private final List<RecordPosition> positions;
@@ -36,7 +42,10 @@ final class BulkRead {
     private final CompletableFuture<Void> done = new CompletableFuture<>();
     private final AtomicInteger stepsDue = new AtomicInteger();
     private final Set<Source> failedSources = new HashSet<>();
+    private final Set<Source> busySources = new HashSet<>();
 
+    private volatile boolean readingSingly;
+    private int busyPauses;
     private int next;
     private int lackedAt = -1;
     private boolean stopped;
@@ -55,6 +64,11 @@ final class BulkRead {
             goOn();
         }
         return done;
+    }
+
+    /** From any thread. Otherwise it waits for a bookie that is delivering, or that it will soon give up. */
+    boolean isReadingSingly() {
+        return readingSingly;
     }
 
     /** Nobody waits for it, so a copy that fails isn't replaced. */
@@ -88,8 +102,9 @@ final class BulkRead {
     }
 
     private void beginLeg() {
+        readingSingly = false;
         readTail();
-        if (isOver()) {
+        if (isOver() || (next > 0 && !sink.hasTimeFor(next))) {
             done.complete(null);
             return;
         }
@@ -99,13 +114,17 @@ final class BulkRead {
         if (next == lackedAt) {
             // That is how repair hears of damage, and how a stale chain is read again.
             readSingly(1);
+        } else if (source == null && !busySources.isEmpty() && busyPauses++ < MOST_BUSY_PAUSES) {
+            failedSources.removeAll(busySources);
+            busySources.clear();
+            reader.loop().schedule(this::goOn, BUSY_PAUSE_MILLIS, TimeUnit.MILLISECONDS);
         } else if (ledger == null || source == null) {
             readSingly(SINGLY_AT_MOST);
         } else {
             RecordOrder order = orderFor(source, ledger);
             Leg leg = new Leg(this, source, next + order.wanted());
             leg.watch(next);
-            reader.send(source, order, leg);
+            leg.trip = reader.send(source, order, leg);
         }
     }
 
@@ -161,14 +180,16 @@ final class BulkRead {
             ledgers[count] = ledger.id();
             ids[count] = EntryIds.record(position.entry(), position.at());
         }
+        long fitting = Math.max(1, reader.orderBytes(source) / request.expectedRecordBytes());
         return new RecordOrder(
                 Arrays.copyOf(ledgers, count),
                 Arrays.copyOf(ids, count),
-                Math.max(0, Math.min(count, request.wanted() - next)),
+                (int) Math.max(0, Math.min(Math.min(count, fitting), request.wanted() - next)),
                 request.expectedRecordBytes());
     }
 
     private void readSingly(int most) {
+        readingSingly = true;
         int from = next;
         int until = Math.min(request.wanted(), from + most);
         RecordSink onward = new RecordSink() {
@@ -222,6 +243,7 @@ final class BulkRead {
         private final int until;
         private final long sentAt;
         private @Nullable BulkRead read;
+        private volatile @Nullable Trip trip;
 
         Leg(BulkRead read, Source source, int until) {
             this.read = read;
@@ -240,8 +262,10 @@ final class BulkRead {
         @Override
         public void ended(End end) {
             BulkRead left = leave();
-            if (end == End.UNAVAILABLE || (end == End.ENOUGH && left != null && left.next == from)) {
+            if (end == End.UNAVAILABLE) {
                 source.fellSilent(reader.loop().nanos());
+            } else if (end == End.ENOUGH && left != null && left.next == from) {
+                left.busySources.add(source);
             } else {
                 source.answeredAfter(reader.loop().nanos() - sentAt);
             }
@@ -261,13 +285,18 @@ final class BulkRead {
         }
 
         private void giveUpIfStillAt(int reached) {
+            Trip ordered = trip;
+            boolean isOnlyWaiting = ordered != null && ordered.isOnlyWaiting(source.patienceNanos());
             BulkRead left;
             synchronized (this) {
-                if (read != null && read.next > reached) {
+                if (read != null && (read.next > reached || isOnlyWaiting)) {
                     watch(read.next);
                     return;
                 }
                 left = leave();
+            }
+            if (ordered != null) {
+                ordered.callOff();
             }
             if (left != null) {
                 source.fellSilent(reader.loop().nanos());

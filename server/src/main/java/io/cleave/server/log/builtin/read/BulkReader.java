@@ -5,6 +5,7 @@ import io.cleave.core.log.RecordRequest;
 import io.cleave.core.log.RecordSink;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.read.CopyChooser.Source;
+import io.cleave.server.log.builtin.read.OrderQueue.Trip;
 import io.cleave.server.log.builtin.wire.EntryIds;
 import io.cleave.server.log.builtin.wire.RecordOrder;
 import io.cleave.server.log.builtin.wire.RecordOrder.Delivery;
@@ -118,12 +119,19 @@ public final class BulkReader {
         return copies.choose(ledger, position.entry(), excluded, loop.nanos());
     }
 
-    void send(Source source, RecordOrder order, Delivery delivery) {
+    /** The most that one order should ask of it. */
+    long orderBytes(Source source) {
+        return source.isLocal ? Long.MAX_VALUE : ways.links().orderBytes(source.peer);
+    }
+
+    /** Returns null for the node's own disk. */
+    @Nullable
+    Trip send(Source source, RecordOrder order, Delivery delivery) {
         if (source.isLocal) {
             ways.ownDisk().accept(order, delivery);
-        } else {
-            ways.links().order(source.peer, order, delivery);
+            return null;
         }
+        return ways.links().order(source.peer, order, delivery);
     }
 
     CompletableFuture<byte[]> readSingly(long logId, long entry) {

@@ -15,6 +15,7 @@ import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Copy;
 import io.cleave.server.log.chain.Ledger;
+import io.cleave.server.log.window.EntryPace;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the reads of single records that come at about the same time into a request for each ledger, in log order. */
 final class GatheredReads {
@@ -76,6 +77,7 @@ final class GatheredReads {
 
     private final class Group implements RecordSink {
         private volatile List<Read> reads;
+        private volatile @Nullable BulkRead unfinished;
         private volatile int heard;
 
         Group(List<Read> reads) {
@@ -85,14 +87,17 @@ final class GatheredReads {
         void start() {
             int count = reads.size();
             List<RecordPosition> positions = reads.stream().map(Read::position).toList();
-            var unused = reader.read(new RecordRequest(positions, count, (long) count * GUESSED_RECORD_BYTES), this)
-                    .whenComplete((nothing, failure) -> {
-                        room.release(count);
-                        if (failure != null) {
-                            reads.forEach(read -> read.result().completeExceptionally(failure));
-                        }
-                        reads = List.of();
-                    });
+            BulkRead bulk = new BulkRead(
+                    reader, new RecordRequest(positions, count, (long) count * GUESSED_RECORD_BYTES), this);
+            unfinished = bulk;
+            var unused = bulk.start().whenComplete((nothing, failure) -> {
+                room.release(count);
+                if (failure != null) {
+                    reads.forEach(read -> read.result().completeExceptionally(failure));
+                }
+                reads = List.of();
+                unfinished = null;
+            });
             watch();
         }
 
@@ -104,7 +109,8 @@ final class GatheredReads {
         }
 
         private void overtakeIfStillAt(int before) {
-            if (heard > before) {
+            BulkRead bulk = unfinished;
+            if (heard > before || bulk == null || !bulk.isReadingSingly()) {
                 watch();
                 return;
             }

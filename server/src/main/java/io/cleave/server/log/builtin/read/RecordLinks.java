@@ -1,6 +1,7 @@
 package io.cleave.server.log.builtin.read;
 
 import io.cleave.core.ring.Address;
+import io.cleave.server.log.builtin.read.OrderQueue.Trip;
 import io.cleave.server.log.builtin.wire.RecordFrames;
 import io.cleave.server.log.builtin.wire.RecordOrder;
 import io.cleave.server.log.builtin.wire.RecordOrder.Delivery;
@@ -13,12 +14,11 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
@@ -35,13 +35,6 @@ public final class RecordLinks {
     /** A node of an earlier version never says that it is ready, so orders don't wait for that for long. */
     private static final long GREETING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Of one link's unanswered orders together. */
-    private static final int MAX_RECORDS = 1 << 19;
-
-    private static final int MAX_ORDERS = 1024;
-
-    private record Trip(RecordOrder order, Delivery delivery) {}
-
     private final Peers peers;
     private final EventLoopGroup threads;
     private final Map<Address, Link> links = new ConcurrentHashMap<>();
@@ -56,11 +49,19 @@ public final class RecordLinks {
         link.post(link::connect);
     }
 
-    void order(Address peer, RecordOrder order, Delivery delivery) {
+    /** The most that one order to that node should ask for. */
+    long orderBytes(Address peer) {
+        Link link = links.get(peer);
+        return link == null ? OrderQueue.FIRST_ORDER_BYTES : link.orders.orderBytes();
+    }
+
+    Trip order(Address peer, RecordOrder order, Delivery delivery) {
         Link link = links.computeIfAbsent(peer, Link::new);
-        if (!link.post(() -> link.send(new Trip(order, delivery)))) {
+        Trip trip = link.orders.new Trip(order, delivery);
+        if (!link.post(() -> link.send(trip))) {
             delivery.ended(End.UNAVAILABLE);
         }
+        return trip;
     }
 
     /** All but {@link #post} belongs to its thread. */
@@ -68,12 +69,10 @@ public final class RecordLinks {
         private final Address peer;
         private final EventLoop thread = threads.next();
         private final long madeAtNanos = System.nanoTime();
-        private final Map<Long, Trip> trips = new LinkedHashMap<>();
+        private final OrderQueue orders = new OrderQueue(System::nanoTime);
         private @Nullable Channel ready;
         private boolean dialled;
         private boolean closed;
-        private long lastNumber;
-        private int openRecords;
 
         Link(Address peer) {
             this.peer = peer;
@@ -95,7 +94,8 @@ public final class RecordLinks {
             dialled = true;
             ChannelFuture connecting = peers.dialBulkLink(peer, thread, channel -> {
                 channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(2048, 2048, 1 << 20));
-                channel.pipeline().addLast(new ReadTimeoutHandler(IDLE_SECONDS), RecordFrames.newCutter(), this);
+                channel.pipeline()
+                        .addLast(new ReadTimeoutHandler(IDLE_SECONDS), new Listener(), RecordFrames.newCutter(), this);
             });
             connecting.addListener(attempt -> {
                 if (!attempt.isSuccess()) {
@@ -107,13 +107,10 @@ public final class RecordLinks {
         void send(Trip trip) {
             connect();
             boolean isMute = ready == null && System.nanoTime() - madeAtNanos > GREETING_NANOS;
-            if (closed || isMute || openRecords > MAX_RECORDS || trips.size() >= MAX_ORDERS) {
-                trip.delivery().ended(End.UNAVAILABLE);
-                return;
+            if (closed || isMute || !orders.add(trip)) {
+                trip.delivery.ended(End.UNAVAILABLE);
             }
-            trips.put(++lastNumber, trip);
-            openRecords += trip.order().size();
-            write(lastNumber, trip);
+            writeUnsent();
         }
 
         @Override
@@ -122,16 +119,16 @@ public final class RecordLinks {
                 return;
             }
             RecordFrames.Frame frame = RecordFrames.check(bytes);
-            Trip trip = trips.get(frame.order());
+            Trip trip = orders.answering(frame.order());
             if (frame.isReady() && ready == null) {
                 ready = context.channel();
-                new LinkedHashMap<>(trips).forEach(this::write);
+                writeUnsent();
             } else if (trip != null) {
-                End end = frame.deliver(trip.delivery());
+                End end = frame.deliver(trip.delivery);
                 if (end != null) {
-                    trips.remove(frame.order());
-                    openRecords -= trip.order().size();
-                    trip.delivery().ended(end);
+                    orders.ended(trip);
+                    writeUnsent();
+                    trip.delivery.ended(end);
                 }
             }
         }
@@ -148,9 +145,12 @@ public final class RecordLinks {
             HelloReader.failed(context, cause);
         }
 
-        private void write(long number, Trip trip) {
-            if (ready != null) {
-                ready.writeAndFlush(RecordFrames.of(ready.alloc(), number, trip.order()))
+        private void writeUnsent() {
+            if (ready == null) {
+                return;
+            }
+            for (Trip trip = orders.takeUnsent(); trip != null; trip = orders.takeUnsent()) {
+                ready.writeAndFlush(RecordFrames.of(ready.alloc(), trip.number, trip.order))
                         .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
             }
         }
@@ -158,9 +158,15 @@ public final class RecordLinks {
         private void lost() {
             closed = true;
             links.remove(peer, this);
-            List<Trip> unanswered = List.copyOf(trips.values());
-            trips.clear();
-            unanswered.forEach(trip -> trip.delivery().ended(End.UNAVAILABLE));
+            orders.takeAll().forEach(trip -> trip.delivery.ended(End.UNAVAILABLE));
+        }
+
+        private final class Listener extends ChannelInboundHandlerAdapter {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object bytes) {
+                orders.heard();
+                context.fireChannelRead(bytes);
+            }
         }
     }
 }
