@@ -11,14 +11,17 @@ With real processes and twelve long polls of 8 MB, an append of 200 kB with the 
 
 A token's machines also take turns for the memory of requests. So however many connections of one machine stall, a client on another waits only for those that hold the memory, and for one more.
 
-**Cost.** While that memory is short, readers repeat long polls every 2 to 3 s.
+A request that waits for its turn is read meanwhile, into memory that is taken only as bytes come, and begins as soon as it is whole ([the decision](../full-links.md)). So it passes stalled ones of its own token and address.
+Those show themselves while they wait, and about a hundred are closed at a time instead of four.
 
-**Why the rest stays.** A server can't tell one such client from many, since a client can open any number of connections, and can give its requests any size. Each connection has to be given
-memory and some time before it shows itself to be slow. So with bounded memory, enough connections always delay the next one. That holds for clients with one address, and for the memory of responses, where turns go only by token.
+**Cost.** While that memory is short, readers repeat long polls every 2 to 3 s. Early reading takes up to 16 MiB more.
 
-**Test.** `TokenSharesTest.aFetchThatHasWaitedLongIsEndedOnlyWhenAnotherRequestNeedsItsMemory` and `aClientOnAnotherMachineWaits…`, which failed without their fixes, and `oneClientsStalledRequestsKeepAnotherOfItsTokenWaiting`, which is expected to fail.
+**Why the rest stays.** A server can't tell one such client from many, since a client can open any number of connections. A response has to be built before its reader can show itself to be stalled.
+So with bounded memory, enough connections that read nothing always delay the next fetch. A small first response would only make them read that one. Connections that really send megabytes before they stall can still fill the memory for early reading, too.
+
+**Test.** `TokenSharesTest.aFetchThatHasWaitedLong…`, `aClientOnAnotherMachineWaits…` and `aRequestThatComesQuicklyPasses…`, which failed without their fixes, and `oneClientsUnreadResponsesKeepTheFetchesOfItsTokenWaiting`, which is expected to fail.
 The heap of a small gateway has [a file of its own](sessions-fill-small-gateway.md).
 
 A real Kafka 4.4 has no limit on that memory by default. With one, a single stalled request kept another client waiting for all of the 9 s that it was watched, as `KafkaFaultsIT` [shows](../playing-against-kafka.md).
 
-Known issue: connections that stall in mid-request keep the large requests of the same token and address waiting. Each is closed after about 2 s, but many add up. Give clients that you don't trust tokens of their own.
+Known issue: connections that leave their responses unread keep the fetches of the same token waiting, and those that stall after megabytes of a request keep its large requests waiting. Each is closed after about 2 s, but many add up. Give clients that you don't trust tokens of their own.

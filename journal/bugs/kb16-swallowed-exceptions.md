@@ -15,7 +15,9 @@ That includes the controller's steps of a deletion, and a shared list of topics,
 Every request also has a deadline of 5 minutes, at which it is logged, gives its memory back and loses its connection. Appends had none, so enough forgotten ones would have stopped a node from reading.
 They get no timer, which would cost each append: their connection's check looks at the oldest once a second, and sets timers only for those that are open when it closes (`UnansweredRequestsTest`).
 
-**What is left.** Java has no hook for an exception in a future's callback, so each has to be wrapped. Single tasks and timers of the shared threads are not, nor are the callbacks inside a log's reads. Making every exception in a Netty task fatal
+A connection's own timers, among them its check for stalls, close it if they throw (`ConnectionTest.aTimerThatFails…`).
+
+**What is left.** Java has no hook for an exception in a future's callback, so each has to be wrapped, and about a hundred places drop a future. Other single tasks and timers of the shared threads are not, nor are the callbacks inside a log's reads. Making every exception in a Netty task fatal
 would let any request that trips a bug end a node, which is worse.
 
 Known issue: if a bug in Cleave throws an exception inside a callback or a single network task, the process carries on with that piece of work undone, so a

@@ -131,6 +131,8 @@ final class Upstream implements ClientListener {
         String earlier = verdict.scope().isEmpty() ? null : scopes.put(verdict.node(), verdict.scope());
         if (!verdict.accepted() || (earlier != null && !earlier.equals(verdict.scope()))) {
             principal.end();
+        } else if (!verdict.scope().isEmpty()) {
+            principal.hasScopeAtNodes(verdict.scope());
         }
     }
 

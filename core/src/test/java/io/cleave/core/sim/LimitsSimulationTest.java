@@ -14,13 +14,23 @@ import io.cleave.core.group.GroupRequest.Sender;
 import io.cleave.core.group.GroupResponse.Joined;
 import io.cleave.core.group.OffsetKey;
 import io.cleave.core.group.Subscriptions;
+import io.cleave.core.node.state.Broker;
+import io.cleave.core.ordering.Attempt;
 import io.cleave.core.ordering.ChangeRecord;
+import io.cleave.core.ordering.ClientConnection;
+import io.cleave.core.ring.Participant;
+import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TopicNames;
+import io.cleave.core.ring.TransactionalIds;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Split;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.Outcome;
+import io.cleave.core.transaction.ProducerEpoch;
+import io.cleave.core.transaction.TransactionError;
+import io.cleave.core.transaction.TransactionRequest;
+import io.cleave.core.transaction.TransactorView;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,7 +40,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Builds groups, topics and requests at and just past their documented limits, with the longest names in characters of three bytes. Each
+ * Builds groups, topics, transactors and requests at and just past their documented limits, with the longest names in characters of three bytes. Each
  * request must be refused cleanly, or else what it stored must survive a checkpoint, a split, a failover and a restart of everything.
  * The simulated log checks the size of each entry, and how much a writer piles up.
  */
@@ -38,6 +48,7 @@ class LimitsSimulationTest {
     private static final String WIDE = "端";
     private static final String GROUP = WIDE.repeat(GroupIds.MAX_LENGTH);
     private static final String TOPIC = "t".repeat(249);
+    private static final String TRANSACTOR = WIDE.repeat(TransactionalIds.MAX_LENGTH);
     private static final int MAX_MEMBERS = 2000;
     private static final int MAX_PRODUCERS = 10_000;
     private static final int TIMEOUT_MS = 30 * 60_000;
@@ -77,6 +88,7 @@ class LimitsSimulationTest {
         private final Map<OffsetKey, CommittedOffset> offsets = new HashMap<>();
         private final List<Sender> members = new ArrayList<>();
         private final List<Append> batches = new ArrayList<>();
+        private final List<Participant> participants = new ArrayList<>();
         private int nextTopic;
 
         Run(Scenario scenario) {
@@ -94,10 +106,12 @@ class LimitsSimulationTest {
             fillWithOffsets(members.get(0));
             commitOverManyConnections();
             fillWithProducers();
+            fillATransaction();
             List<Runnable> events = new ArrayList<>(List.of(
                     this::checkpointAmongLargestBatches,
                     this::split,
                     () -> stock.failOver(GroupIds.hash(GROUP)),
+                    () -> stock.failOver(TransactionalIds.hash(TRANSACTOR)),
                     () -> stock.failOver(TopicNames.hash(TOPIC))));
             while (!events.isEmpty()) {
                 events.remove(s.world.random.nextInt(events.size())).run();
@@ -210,6 +224,45 @@ class LimitsSimulationTest {
                     .containsExactly(Outcome.TOO_MANY_PRODUCERS, Outcome.TOO_LARGE);
         }
 
+        /** With ever fewer participants at a time, until not even one more fits. */
+        private void fillATransaction() {
+            var init = transact(new TransactionRequest.Init(TRANSACTOR, ProducerEpoch.NONE, 15 * 60_000));
+            if (s.table().formatLevel() == FormatLevel.FIRST) {
+                assertThat(init.error()).isNotEqualTo(TransactionError.NONE);
+                return;
+            }
+            int nameChars = s.world.any(List.of(128, 249));
+            for (int count = 4096; count > 0; ) {
+                List<Participant> more = IntStream.range(participants.size(), participants.size() + count)
+                        .mapToObj(i -> Participant.of(PartitionRef.named((i + TOPIC).substring(0, nameChars))))
+                        .toList();
+                TransactionError error = transact(new TransactionRequest.Add(TRANSACTOR, init.producer(), more))
+                        .error();
+                if (error == TransactionError.NONE) {
+                    participants.addAll(more);
+                } else {
+                    count /= 2;
+                }
+            }
+            assertThat(participants.size()).isEqualTo(128 * 10_000 / nameChars);
+        }
+
+        private TransactionRequest.Answer transact(TransactionRequest request) {
+            NodeHost owner = transactorsOwner();
+            var connection = new ClientConnection(1, 1, 1, ClientConnection.Route.DIRECT);
+            return s.awaitAnswer(answer -> owner.call(broker -> owner.transactors()
+                    .transact(
+                            Broker.NO_RING,
+                            request,
+                            Attempt.arrivingAt(owner.nanos(), connection),
+                            bytes -> {},
+                            answer)));
+        }
+
+        private NodeHost transactorsOwner() {
+            return s.cluster.nodes.get(stock.ownerOf(TransactionalIds.hash(TRANSACTOR)));
+        }
+
         /** Their sizes vary, since it matters how much of an entry is taken when a checkpoint reaches the group. */
         private void checkpointAmongLargestBatches() {
             String neighbour =
@@ -229,7 +282,7 @@ class LimitsSimulationTest {
 
         /** A move follows, since the item may be in the half that stays. */
         private void split() {
-            for (long hash : List.of(GroupIds.hash(GROUP), TopicNames.hash(TOPIC))) {
+            for (long hash : List.of(GroupIds.hash(GROUP), TopicNames.hash(TOPIC), TransactionalIds.hash(TRANSACTOR))) {
                 int owner = stock.ownerOf(hash);
                 s.start(new OperatorRequest.Divide(
                         s.table().partitionOf(hash).id(),
@@ -243,6 +296,12 @@ class LimitsSimulationTest {
         }
 
         private void checkWhatWasStored() {
+            NodeHost owner = transactorsOwner();
+            List<TransactorView> views = s.awaitAnswer(answer ->
+                    owner.call(broker -> owner.transactors().describeTransactions(List.of(TRANSACTOR), answer)));
+            assertThat(views.get(0).partitions().equals(participants))
+                    .as("the participants are those added")
+                    .isTrue();
             assertThat(change(new GroupRequest.FetchOffsets(GROUP, null))
                             .offsets()
                             .equals(offsets))

@@ -9,6 +9,7 @@ import io.cleave.core.group.GroupError;
 import io.cleave.core.group.GroupIds;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.group.OffsetKey;
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
@@ -168,6 +169,35 @@ class TopicLimitTest {
             victim.start();
             s.await("its own node has it back", () -> s.ownerOf(heavy).equals(victim) && s.cluster.isAtRest());
             assertThat(s.manage(victim, TopicAction.CHECK, heavy)).isEqualTo(Outcome.OK);
+        });
+    }
+
+    @Test
+    void aFailoverFindsRoomAfterTheTopicsOfFullNodesHaveGrownLongHistories() {
+        Scenario.idle(SMALL, s -> {
+            List<String> topics = new ArrayList<>();
+            for (NodeHost node : s.cluster.nodes) {
+                List<String> own = fill(s, node);
+                topics.addAll(own);
+                List<Append> batches = own.stream()
+                        .map(topic -> new Batch(0, topic, Append.NO_PRODUCER, -1, 1, 0).attempt(0))
+                        .toList();
+                for (int round = 0; round < 255; round++) {
+                    assertThat(s.appendAll(node, batches)).allMatch(each -> each.outcome() == Outcome.OK);
+                }
+            }
+            s.world.runFor(3 * SECOND);
+            Incarnation dead = s.partitionOf(topics.get(0)).owner();
+
+            s.cluster.hostOf(dead).crash();
+            s.world.runFor(20 * SECOND);
+
+            KnownBug.stillShows(
+                    "kb21-holes-in-the-reserve",
+                    () -> assertThat(s.table().partitions())
+                            .noneMatch(partition -> partition.owner().equals(dead)));
+            s.cluster.hostOf(dead).start();
+            s.awaitRest();
         });
     }
 

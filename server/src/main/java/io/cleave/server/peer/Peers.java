@@ -6,6 +6,7 @@ import io.cleave.core.protocol.Network;
 import io.cleave.core.ring.Address;
 import io.cleave.server.net.Greetings;
 import io.cleave.server.net.Handshake;
+import io.cleave.server.net.HandshakeTurns;
 import io.cleave.server.net.Hello;
 import io.cleave.server.net.PendingChannels;
 import io.cleave.server.net.Sockets;

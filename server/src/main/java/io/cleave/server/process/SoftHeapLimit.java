@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 
 /**
  * Raises ZGC's {@code SoftMaxHeapSize} while what is alive takes over half of it, or collections take much of the time. The
@@ -31,15 +32,19 @@ public final class SoftHeapLimit {
 
     private static final String OPTION = "SoftMaxHeapSize";
 
+    // ZGC has two generations from Java 23 on.
+    private static final Set<String> POOLS = Set.of("ZHeap", "ZGC Young Generation", "ZGC Old Generation");
+    private static final Set<String> COLLECTORS = Set.of("ZGC Cycles", "ZGC Minor Cycles", "ZGC Major Cycles");
+
     private final HotSpotDiagnosticMXBean options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     private final List<MemoryPoolMXBean> heaps = ManagementFactory.getMemoryPoolMXBeans().stream()
-            .filter(pool -> pool.getName().equals("ZHeap"))
+            .filter(pool -> POOLS.contains(pool.getName()))
             .toList();
     private final long givenBytes = Long.parseLong(options.getVMOption(OPTION).getValue());
     private final Queue<Long> bytesLeft = EvictingQueue.create(LOOKS);
 
     private final List<GarbageCollectorMXBean> collectors = ManagementFactory.getGarbageCollectorMXBeans().stream()
-            .filter(collector -> collector.getName().equals("ZGC Cycles"))
+            .filter(collector -> COLLECTORS.contains(collector.getName()))
             .toList();
 
     /** For how long the collector had run in all, at each of the latest looks. */
@@ -54,8 +59,10 @@ public final class SoftHeapLimit {
                 .sum();
         long maxBytes = Runtime.getRuntime().maxMemory();
         long least = isBusy(millis) ? Math.min(TIMES_GIVEN_WHILE_BUSY * givenBytes, maxBytes / 2) : 0;
-        for (MemoryPoolMXBean heap : heaps) {
-            bytesLeft.add(heap.getCollectionUsage().getUsed());
+        if (!heaps.isEmpty()) {
+            bytesLeft.add(heaps.stream()
+                    .mapToLong(heap -> heap.getCollectionUsage().getUsed())
+                    .sum());
             long limit = limitFor(Collections.min(bytesLeft), givenBytes, maxBytes);
             options.setVMOption(OPTION, Long.toString(Math.max(least, limit)));
         }

@@ -1,7 +1,10 @@
 package io.cleave.server.security;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import io.cleave.core.access.Scope;
 import io.cleave.server.audit.AuditLog;
+import java.nio.charset.StandardCharsets;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +17,7 @@ public final class Principal {
     private final AuditLog audit;
     private final Set<Runnable> connections = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Throttles throttles;
+    private volatile boolean limitedElsewhere;
     private volatile boolean ended;
 
     public Principal(String name, Scope scope, AuditLog audit) {
@@ -87,9 +91,19 @@ public final class Principal {
         return current == null ? 0 : current.topicWrites().charge(bytes);
     }
 
+    /** All that a node tells a gateway of a token's scope. */
+    public static HashCode digestOf(Scope scope) {
+        return Hashing.sha256().hashString(scope.describe(), StandardCharsets.UTF_8);
+    }
+
+    /** For a gateway, which leaves the checking of names to the nodes. */
+    public void hasScopeAtNodes(String digest) {
+        limitedElsewhere = !digest.equals(digestOf(Scope.EVERYTHING).toString());
+    }
+
     /** A token with a scope or a quota on bytes must leave as many connections free as it has, so it can't lock others out. */
     public boolean mayConnect(int freeAfterwards) {
-        return (!limited && throttles == null) || connections.size() < freeAfterwards;
+        return (!limited && !limitedElsewhere && throttles == null) || connections.size() < freeAfterwards;
     }
 
     /** Has {@code close} called when this principal ends, or now if it has. */

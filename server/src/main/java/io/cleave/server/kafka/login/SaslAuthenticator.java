@@ -1,6 +1,5 @@
 package io.cleave.server.kafka.login;
 
-import com.google.common.hash.Hashing;
 import io.cleave.common.Tags;
 import io.cleave.core.access.Scope;
 import io.cleave.server.audit.AuditEvent;
@@ -197,11 +196,7 @@ public final class SaslAuthenticator extends ByteToMessageDecoder {
     }
 
     private static RawTaggedField digestOf(Scope scope) {
-        return new RawTaggedField(
-                Tags.SCOPE_DIGEST,
-                Hashing.sha256()
-                        .hashString(scope.describe(), StandardCharsets.UTF_8)
-                        .asBytes());
+        return new RawTaggedField(Tags.SCOPE_DIGEST, Principal.digestOf(scope).asBytes());
     }
 
     /** PLAIN sends two names and a password, with zeros between. The token says who calls, so the names don't count. */

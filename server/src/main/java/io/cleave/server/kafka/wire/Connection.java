@@ -75,7 +75,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         inbox = new Inbox(this, channel, open);
         outbox = new Outbox(this, channel, open);
         place = budgets.idle().new Entry(principal.name(), () -> post(() -> PendingChannels.drop(channel)));
-        watchdog = channel.eventLoop().scheduleWithFixedDelay(this::dropIfStalled, 1, 1, TimeUnit.SECONDS);
+        watchdog = channel.eventLoop().scheduleWithFixedDelay(guarded(this::dropIfStalled), 1, 1, TimeUnit.SECONDS);
     }
 
     @Override
@@ -212,7 +212,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     void schedule(Duration delay, Runnable task) {
-        var unused = channel.eventLoop().schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
+        var unused = channel.eventLoop().schedule(guarded(task), delay.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     /** From any thread. */
@@ -301,6 +301,18 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
     long nanos() {
         return channel.eventLoop().ticker().nanoTime();
+    }
+
+    /** A timer keeps its exception to itself, and a repeated one never runs again. The client would wait for work that is left undone. */
+    private Runnable guarded(Runnable timer) {
+        return () -> {
+            try {
+                timer.run();
+            } catch (RuntimeException e) {
+                LOG.error("A timer of the connection from {} failed", channel.remoteAddress(), e);
+                hangUp(e.toString());
+            }
+        };
     }
 
     /** False if the node is stopping. */

@@ -11,7 +11,7 @@ final class Progress {
 
     private static final long PATIENCE_NANOS = Duration.ofSeconds(30).toNanos();
 
-    /** On a link that drops packets, TCP pauses for seconds. So a transfer may also pause for as long as it has been moving. */
+    /** On a link that drops packets, TCP pauses for seconds. So a transfer may also pause for as long as any on its connection has been moving. */
     private static final long MOST_EARNED_NANOS = Duration.ofSeconds(8).toNanos();
 
     private static final int STEP_BYTES = 4 << 10;
@@ -21,6 +21,7 @@ final class Progress {
 
     private long beganAtNanos;
     private long movedAtNanos;
+    private long earnedNanos;
     private long bytes;
     private long bytesAtLastStep;
 
@@ -36,6 +37,7 @@ final class Progress {
         if (bytes - bytesAtLastStep >= STEP_BYTES) {
             bytesAtLastStep = bytes;
             movedAtNanos = nowNanos;
+            earnedNanos = Math.max(earnedNanos, Math.min(MOST_EARNED_NANOS, nowNanos - beganAtNanos));
         }
     }
 
@@ -52,7 +54,6 @@ final class Progress {
         if (!othersWait) {
             return stillNanos > PATIENCE_NANOS;
         }
-        long earnedNanos = Math.min(MOST_EARNED_NANOS, movedAtNanos - beganAtNanos);
         return stillNanos > PATIENCE_WHILE_OTHERS_WAIT.toNanos() + earnedNanos
                 || bytes < (nowNanos - beganAtNanos - PATIENCE_NANOS) / 1e9 * LEAST_BYTES_PER_SECOND;
     }

@@ -30,6 +30,18 @@ class IdleConnectionsTest {
     }
 
     @Test
+    void aGatewayLimitsATokenThatHasAScopeAtTheNodes() {
+        Principal atGateway = new Principal("t", Scope.EVERYTHING, AuditLog.NONE);
+        atGateway.connected(() -> {});
+
+        atGateway.hasScopeAtNodes(Principal.digestOf(Scope.EVERYTHING).toString());
+        assertThat(new IdleConnections().makeRoom(atGateway, 1)).isTrue();
+
+        atGateway.hasScopeAtNodes("another digest");
+        assertThat(new IdleConnections().makeRoom(atGateway, 1)).isFalse();
+    }
+
+    @Test
     void tenantsGetIntoAPortThatIsFullOfIdleConnectionsAndStillLeaveRoom() {
         connect(Principal.anonymous(AuditLog.NONE), MOST, true);
 

@@ -7,6 +7,7 @@ import io.cleave.server.kafka.memory.MemoryPools;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +31,18 @@ class ConnectionTest {
         assertThat(client.responses()).isEmpty();
         client.answer(0);
         assertThat(client.responses()).containsExactly(0, 1, 2);
+    }
+
+    @Test
+    void aTimerThatFailsClosesItsConnection() {
+        Client client = new Client();
+        client.channel.pipeline().get(Connection.class).schedule(Duration.ofSeconds(1), () -> {
+            throw new IllegalStateException("planted");
+        });
+
+        client.pass(1);
+
+        assertThat(client.channel.isOpen()).isFalse();
     }
 
     @Test

@@ -1,9 +1,9 @@
-package io.cleave.server.peer;
+package io.cleave.server.net;
 
-import io.cleave.server.net.Hello;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -17,12 +17,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
- * Any stranger can make the peers' thread spend milliseconds on a TLS hello, and that thread also carries the heartbeats. So
+ * Any stranger can make a port's thread spend milliseconds on a TLS hello, and that thread also carries heartbeats or appends. So
  * while many callers have yet to prove themselves, their bytes are handled in short turns, one address after the other. All of it
  * belongs to that thread.
  */
-final class HandshakeTurns {
-    /** So few never wait. */
+public final class HandshakeTurns {
+    /** So few never wait at a peer port. */
     static final int FEW = 64;
 
     static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -30,26 +30,33 @@ final class HandshakeTurns {
 
     private final ScheduledExecutorService thread;
     private final LongSupplier nanos;
+    private final int few;
     /** By address, in the order of their turns. */
     private final Map<String, Set<Gate>> waiting = new LinkedHashMap<>();
 
     private int unproved;
     private boolean isTurnDue;
 
-    HandshakeTurns(ScheduledExecutorService thread, LongSupplier nanos) {
+    public HandshakeTurns(ScheduledExecutorService thread, LongSupplier nanos) {
+        this(thread, nanos, FEW);
+    }
+
+    /** @param few so many never wait */
+    public HandshakeTurns(ScheduledExecutorService thread, LongSupplier nanos, int few) {
+        this.few = few;
         this.thread = thread;
         this.nanos = nanos;
     }
 
-    /** @param handshake adds its handlers at the head of the pipeline, which then give out the caller's {@link Hello} */
-    void install(Channel channel, String source, Runnable handshake) {
+    /** @param handshake adds its handlers at the head of the pipeline, which then tell of TLS's success or give out the caller's {@link Hello} */
+    public void install(Channel channel, String source, Runnable handshake) {
         Gate gate = new Gate(channel, source);
         unproved++;
         channel.closeFuture().addListener(closed -> gate.closed());
         channel.pipeline().addFirst(new ChannelInboundHandlerAdapter() {
             @Override
             public void userEventTriggered(ChannelHandlerContext context, Object event) {
-                if (event instanceof Hello) {
+                if (event instanceof Hello || event.equals(SslHandshakeCompletionEvent.SUCCESS)) {
                     gate.stopCounting();
                 }
                 context.fireUserEventTriggered(event);
@@ -97,7 +104,7 @@ final class HandshakeTurns {
 
         @Override
         public void channelRead(ChannelHandlerContext context, Object bytes) {
-            if (held.isEmpty() && (!isCounted || unproved <= FEW)) {
+            if (held.isEmpty() && (!isCounted || unproved <= few)) {
                 context.fireChannelRead(bytes);
                 return;
             }

@@ -1,13 +1,13 @@
-package io.cleave.server.peer;
+package io.cleave.server.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cleave.server.net.Hello;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.concurrent.MockTicker;
 import io.netty.util.concurrent.Ticker;
 import java.util.ArrayList;
@@ -30,6 +30,16 @@ class HandshakeTurnsTest {
         connect("peer", HandshakeTurns.FEW).forEach(HandshakeTurnsTest::send);
 
         assertThat(handled).hasSize(HandshakeTurns.FEW);
+    }
+
+    @Test
+    void aClientWhoseTlsIsSetUpNeverWaits() {
+        EmbeddedChannel client = connect("client", 1).get(0);
+        client.pipeline().fireUserEventTriggered(SslHandshakeCompletionEvent.SUCCESS);
+        connect("stranger", 500).forEach(HandshakeTurnsTest::send);
+        send(client);
+
+        assertThat(handled).containsExactly("client");
     }
 
     @Test
