@@ -30,4 +30,15 @@ Slow requests now keep their memory for longer, so the others need a way past th
 A window for the whole node would fit a link that all of its sources share. But one bookie with a slow disk would then shrink it for all. So each source has its own, and a full link shrinks them all.
 The window isn't what prevents the waste, since a waiting order is no longer given up. It bounds the bookie's memory and the wait of small reads, and lets an order be dropped before it is sent.
 
-RESULTS
+## What it gained
+
+These are the testers' cases, each run once with the fixes on a busy machine.
+
+| case | useful share of the link before | after |
+| --- | ---: | ---: |
+| 96 producers, 30 Mbit/s | 0 to 4% | 73% in 30 s, with more still under way |
+| 150 consumers, 200 Mbit/s | 14% | 97% |
+| 40 consumers, 200 Mbit/s between nodes | under 2% | 95% |
+| 10 consumers, 100 Mbit/s from BookKeeper | under 20% | 96% |
+
+The producers' node still closed 11 connections, against over 500. A connection that TCP keeps silent for over 2 s before it has earned more patience can't be told from a stalled one.

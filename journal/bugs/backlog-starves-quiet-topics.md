@@ -8,10 +8,11 @@ Status: fixed.
 
 **Cause.** Responses are filled in log order, where new records come last. Sessions notice a topic that is passed over, but librdkafka has none, so each of its fetches began without that knowledge.
 
-**Fix.** The connection remembers up to 128 topics that its last fetch passed over (`PassedOver`), and they become overdue as in a session.
+**Fix.** Without a session, backlogs of under 32 KiB go first, as long as they need under half of the response together. That was done only for up to 64 topics.
+The connection also remembers up to 128 topics that its last fetches passed over (`PassedOver`), and they become overdue as in a session.
 
-**Test.** `RecordReaderTest.noTopicWithABacklogIsPassedOverForLong`.
+**Test.** `RecordReaderTest.withoutASessionManyQuietTopicsNews…` and `noTopicWithABacklogIsPassedOverForLong`.
 
-**Cost.** Up to about 10 KB for each connection that is behind.
+**Cost.** Such a response takes one more pass over the log. A connection that is behind holds up to about 10 KB more.
 
-**Wrong guesses.** Putting every small backlog first would be simpler. But a reader that catches up on thousands of thin topics would then pass over the log twice for each response.
+**Wrong guesses.** Remembering alone was built first, and 107 of the 300 records were still late. It helps only from a later fetch on, and a consumer whose queue is full seldom sends one to each node.

@@ -33,6 +33,6 @@ that might yet adopt it (`OverfullHeirs`). A node's own earlier log has no limit
 
 **Indexes may grow into the reserve. This is open.** The growth is counted, so no heir is overfilled, but a failover may then find no room and wait, as in `whatFitsInNoReserveWaitsForItsOwnNode`.
 `TopicLimitTest.aFailoverFindsRoomAfter…` fills five nodes, gives each topic 255 batches and kills a node. It is expected to fail.
-One alternative is to refuse appends to existing topics on a healthy node. ATTEMPT
+One alternative is to refuse appends to existing topics on a healthy node.
 
 Known issue: when nodes are near their limit of topics, a failover can wait for memory, because topics with long histories grow into the reserve. No record is lost. Add nodes or memory before `cleave status` shows nodes near their limit.

@@ -174,7 +174,9 @@ class TopicLimitTest {
 
     @Test
     void aFailoverFindsRoomAfterTheTopicsOfFullNodesHaveGrownLongHistories() {
-        Scenario.idle(SMALL, s -> {
+        ClusterShape onePartitionEach =
+                new ClusterShape(3, 3, 1, 3, 3, Duration.ZERO, SMALL.limits(), SMALL.patience());
+        Scenario.idle(onePartitionEach, s -> {
             List<String> topics = new ArrayList<>();
             for (NodeHost node : s.cluster.nodes) {
                 List<String> own = fill(s, node);

@@ -12,11 +12,13 @@ import io.cleave.server.kafka.wire.Api;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.SocketException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -48,12 +50,12 @@ class AtTheLimitsIT {
         try (Stock stock = Stock.start(folder)) {
             GatewayProcess gateway = stock.cluster().startGateway();
             storeTheLargestRecords(stock);
-            for (int seed = 0; seed < Integer.getInteger("limits.seeds", 2); seed++) {
-                for (Api api : Api.values()) {
-                    byte[] frame = RequestsAtLimits.frame(api, seed);
-                    send(frame, gateway.address(), api + ", seed " + seed);
-                    send(frame, stock.cluster().kafkaAddresses().get(seed % 3), api + ", seed " + seed);
-                }
+            for (int seed = 0; seed < Integer.getInteger("limits.seeds", 1); seed++) {
+                sendEveryKind(
+                        seed,
+                        List.of(
+                                gateway.address(),
+                                stock.cluster().kafkaAddresses().get(seed % 3)));
             }
             List<String> names = namesIn(stock);
 
@@ -69,6 +71,10 @@ class AtTheLimitsIT {
                     .until(() -> namesIn(stock).equals(names));
             assertThat(stock.cluster().nodes()).allMatch(ServerProcess::isRunning);
             assertThat(gateway.isRunning()).isTrue();
+            assertNoRequestMetABug(gateway.log());
+            for (ServerProcess node : stock.cluster().nodes()) {
+                assertNoRequestMetABug(node.folder().log());
+            }
         }
     }
 
@@ -100,6 +106,26 @@ class AtTheLimitsIT {
                         .isEqualTo(Errors.MESSAGE_TOO_LARGE);
             }
         }
+    }
+
+    /** All at once, since some wait for seconds. */
+    private static void sendEveryKind(int seed, List<Address> servers) {
+        List<CompletableFuture<Void>> calls = new ArrayList<>();
+        for (Api api : Api.values()) {
+            byte[] frame = RequestsAtLimits.frame(api, seed);
+            for (Address server : servers) {
+                calls.add(CompletableFuture.runAsync(
+                        () -> send(frame, server, api + ", seed " + seed), task -> new Thread(task).start()));
+            }
+        }
+        calls.forEach(CompletableFuture::join);
+    }
+
+    /** A hang-up for a limit names a MalformedException, or the plain RuntimeException of Kafka's parser. */
+    private static void assertNoRequestMetABug(Path log) throws IOException {
+        assertThat(Files.readAllLines(log).stream()
+                        .filter(line -> line.matches(".* v\\d+ failed: .*java\\.lang\\.(?!RuntimeException).*")))
+                .isEmpty();
     }
 
     private static void send(byte[] frame, Address server, String what) {

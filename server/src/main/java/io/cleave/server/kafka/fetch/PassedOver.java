@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The topics that a connection's last fetch without a session had no room for. The next such fetch has new cursors, which would
+ * The topics that a connection's last fetches without a session had no room for. The next such fetch has new cursors, which would
  * otherwise never become overdue. It keeps those that have waited longest, and among equals those with the least to read.
  */
 final class PassedOver {
@@ -15,7 +15,7 @@ final class PassedOver {
 
     private record Wait(long sinceNanos, boolean starved) {}
 
-    private Map<Long, Wait> byHash = Map.of();
+    private Map<Long, Wait> byHash = new HashMap<>();
 
     void remind(List<PollResult> backlogs) {
         if (byHash.isEmpty()) {
@@ -40,6 +40,11 @@ final class PassedOver {
                 .limit(MOST_TOPICS)
                 .map(PollResult::cursor)
                 .forEach(cursor -> waits.put(cursor.hash(), new Wait(cursor.passedOverAtNanos(), cursor.isStarved())));
+        // librdkafka leaves partitions out of a fetch while its queue is full.
+        backlogs.forEach(topic -> byHash.remove(topic.cursor().hash()));
+        byHash.entrySet().stream()
+                .limit(MOST_TOPICS - waits.size())
+                .forEach(left -> waits.put(left.getKey(), left.getValue()));
         byHash = waits;
     }
 }

@@ -108,33 +108,42 @@ final class RecordReader {
 
     private CompletableFuture<Void> read(List<PollResult> backlogs, CompletableFuture<Void> start) {
         Map<Turn, List<PollResult>> turns = new EnumMap<>(Turn.class);
-        boolean isTightWithoutSession = !backlogs.isEmpty()
-                && backlogs.get(0).cursor().session().id() == 0
-                && backlogs.stream().mapToDouble(Shares::mostBytesOf).sum() > maxBytes;
+        double wantedWithoutSession =
+                backlogs.isEmpty() || backlogs.get(0).cursor().session().id() != 0
+                        ? 0
+                        : backlogs.stream().mapToDouble(Shares::mostBytesOf).sum();
+        boolean isTightWithoutSession = wantedWithoutSession > maxBytes;
         boolean isWide = backlogs.size() > Shares.FEW_TOPICS;
+        // Without a session, only a backlog's size says that its reader keeps up. A large response may be cut short
+        // although all would fit.
+        boolean lightGoFirst = wantedWithoutSession > Math.min(maxBytes, LARGE_BYTES)
+                && (!isWide || Shares.lightBytesOf(backlogs) < maxBytes / 2.0);
         PollResult leader = longestStarved(backlogs);
         for (PollResult topic : backlogs) {
             keptBytes += topic.bytes();
             if (!topic.hasAdopted()) {
-                // Clients without a session put each topic first in turn.
-                boolean goesFirst = isTightWithoutSession
-                        && (turns.isEmpty() || (!isWide && topic.bytesBehind() < Shares.WORTHWHILE_BYTES));
-                Turn own = topic.cursor().turn(startedAtNanos);
-                turns.computeIfAbsent(
-                                topic.equals(leader) ? Turn.STARVED : goesFirst ? Turn.URGENT : own,
-                                absent -> new ArrayList<>())
-                        .add(topic);
+                Turn turn = topic.cursor().turn(startedAtNanos);
+                if (topic.equals(leader)) {
+                    turn = Turn.STARVED;
+                } else if (lightGoFirst && Shares.isLight(topic)) {
+                    turn = Turn.CURRENT;
+                } else if (isTightWithoutSession && turns.isEmpty()) {
+                    // Such clients put each topic first in turn.
+                    turn = Turn.URGENT;
+                }
+                turns.computeIfAbsent(turn, absent -> new ArrayList<>()).add(topic);
             }
         }
         adoptedBytes = keptBytes;
         // One topic among many lies thinly in the log, so much of it would be slow to read.
         boolean isAlone = turns.getOrDefault(Turn.URGENT, List.of()).size() == 1;
-        int parts = isTightWithoutSession && isWide && isAlone ? Shares.FEW_TOPICS : 2;
+        boolean urgentIsThin = isTightWithoutSession && isWide && isAlone;
         CompletableFuture<Void> all = start;
         for (Map.Entry<Turn, List<PollResult>> turn : turns.entrySet()) {
             boolean leavesRoom = turns.keySet().stream()
                     .anyMatch(other -> other.compareTo(turn.getKey()) > 0 && other != Turn.DOUBTFUL);
-            int part = turn.getKey() == Turn.STARVED ? Shares.FEW_TOPICS : parts;
+            boolean isThin = turn.getKey() == Turn.STARVED || (turn.getKey() == Turn.URGENT && urgentIsThin);
+            int part = isThin ? Shares.FEW_TOPICS : 2;
             all = all.thenCompose(before -> takeTurn(
                     turn.getKey(), turn.getValue(), leavesRoom ? keptBytes + (maxBytes - keptBytes) / part : maxBytes));
         }

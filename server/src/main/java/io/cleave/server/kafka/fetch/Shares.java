@@ -59,6 +59,17 @@ final class Shares {
         return chosen;
     }
 
+    static boolean isLight(PollResult topic) {
+        return topic.bytesBehind() < WORTHWHILE_BYTES;
+    }
+
+    static double lightBytesOf(List<PollResult> topics) {
+        return topics.stream()
+                .filter(Shares::isLight)
+                .mapToDouble(PollResult::bytesBehind)
+                .sum();
+    }
+
     static double mostBytesOf(PollResult topic) {
         return Math.min(topic.maxBytes(), topic.bytesBehind());
     }

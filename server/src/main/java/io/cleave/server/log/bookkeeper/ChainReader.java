@@ -103,8 +103,7 @@ final class ChainReader {
     /** What the writer knew when it sent the last entry that BookKeeper has confirmed. */
     CompletableFuture<Long> knownDurable(long logId, Ledger open) {
         return handles.of(open)
-                .thenCompose(handle ->
-                        handle.readLastAddConfirmedAsync().orTimeout(ClientSettings.SILENT_SECONDS, TimeUnit.SECONDS))
+                .thenCompose(ReadHandle::readLastAddConfirmedAsync)
                 .thenCompose(last -> last < 0
                         ? CompletableFuture.completedFuture(open.first())
                         : read(logId, open.first() + last, Priority.WHOLE_ENTRY, EntryFrame::durable));

@@ -14,9 +14,6 @@ import org.apache.bookkeeper.tls.TLSContextFactory;
 
 /** The settings of BookKeeper's client: Cleave's choices, and over those the operator's own file. */
 final class ClientSettings {
-    /** A failover waits so long for a bookie that says nothing. */
-    static final int SILENT_SECONDS = 2;
-
     private ClientSettings() {}
 
     /** Throws {@link ConfigException} if they can't work. */
@@ -36,9 +33,7 @@ final class ClientSettings {
         settings.setUseV2WireProtocol(true);
         // The client buffers every entry for a silent bookie until this runs out and the bookie is replaced.
         settings.setAddEntryTimeout(2);
-        // A later answer is thrown away. Readers turn to another bookie long before, and failovers after
-        // SILENT_SECONDS.
-        settings.setReadEntryTimeout(10);
+        settings.setReadEntryTimeout(2);
         settings.setClientConnectTimeoutMillis(2_000);
         // If all bookies are registered but none can be reached, it would otherwise swap them in a tight loop for ever.
         settings.setMaxAllowedEnsembleChanges(16);

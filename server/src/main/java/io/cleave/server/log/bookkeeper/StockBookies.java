@@ -8,8 +8,6 @@ import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import org.apache.bookkeeper.client.BKException;
@@ -67,7 +65,7 @@ final class StockBookies {
 
     /** Empty if the bookie has no such entry. For a given id, a damaged one is as good as none. */
     CompletableFuture<Optional<Entry>> read(BookieId bookie, long id) {
-        CompletableFuture<Optional<Entry>> found = read(
+        return read(
                 bookie,
                 id,
                 BookieProtocol.FLAG_HIGH_PRIORITY,
@@ -76,11 +74,6 @@ final class StockBookies {
                         entry.getLong(CONFIRMED_AT),
                         entry.getLong(LENGTH_AT),
                         ByteBufUtil.getBytes(payload)));
-        return found.orTimeout(ClientSettings.SILENT_SECONDS, TimeUnit.SECONDS)
-                .exceptionallyCompose(cause -> CompletableFuture.failedFuture(
-                        cause instanceof TimeoutException
-                                ? failure(bookie, BKException.Code.TimeoutException)
-                                : cause));
     }
 
     /** The same for a reader, who may wait longer. {@code copy} is lent the payload. */

@@ -184,6 +184,18 @@ class RecordReaderTest implements Clock, Logs.Listener {
     }
 
     @Test
+    void withoutASessionManyQuietTopicsNewsDoNotWaitForAnothersBacklog() {
+        session = new Session(0, false, false, new Watches(), Runnable::run);
+        List<PollResult> findings = IntStream.range(0, 104)
+                .mapToObj(i -> i < 4 ? behind("t" + i, 200, 10_000) : behind("t" + i, 1))
+                .toList();
+
+        read(findings, 2 << 20);
+
+        assertThat(findings.subList(4, 104)).allMatch(PollResult::hasRecords);
+    }
+
+    @Test
     void aResponseKeepsToItsLimitExceptForItsFirstBatch() {
         for (int limit : new int[] {0, 1, 700, 10_000, 100_000}) {
             List<PollResult> findings =
