@@ -39,23 +39,17 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A move of the controller shows to librdkafka's admin clients that never delete](bugs/gateway-closes-admins-that-never-delete.md) | open |
 | [A rebuilt disk can hold twice the size limit](bugs/rebuilt-disk-exceeds-limit.md) | open |
 | [An admin client failed after another one with the same id had touched the topic](bugs/same-id-admin-refused.md) | partly fixed |
-| [Groups that commit faster than the write rate lose their members](bugs/write-rate-expels-members.md) | open |
 | [librdkafka's transactions can fail although they have time left](bugs/rdkafka-transactions-fail-under-faults.md) | open |
 | [A topic with a comma in its name can't be copied to a second site](bugs/comma-stops-second-site.md) | partly fixed |
 | [Clients of one token can keep each other's large requests waiting](bugs/clients-of-one-token-share-memory.md) | partly fixed |
 | [A feed repeats records whose copies expired before their receipts arrived](bugs/feed-repeats-after-its-own-expiry.md) | open |
-| [A late commit can raise an offset once the group's record of changes is full](bugs/full-record-lets-commit-raise.md) | open |
-| [A topic that is being created can be shown with one partition](bugs/half-created-topic-has-one-partition.md) | open |
-| [Metadata shows a growth that isn't finished](bugs/half-grown-topic-is-shown.md) | open |
 | [librdkafka dropped an unlisted feed that it had named](bugs/named-unlisted-topic-is-dropped.md) | partly fixed |
-| [A confirmed edit of `cleanup.policy` is dropped beside another](bugs/concurrent-policy-edit-lost.md) | open |
 | [Deleted records of a kept topic keep the size limit off](bugs/deleted-kept-records-stop-size-limit.md) | open |
 | [A topic that is no longer kept turns the size limit off](bugs/lapsed-topic-stops-size-limit.md) | open |
 | [With a size limit and kept records, regular backups keep the status failing and the disks over the limit](bugs/regular-backups-lift-size-limit.md) | open |
 | [`cleave topic undelete` refuses a long-lived topic whose records are still on disk](bugs/undelete-refuses-long-lived.md) | open |
-| [A home that is cut off from the other nodes keeps its kafkajs clients](bugs/cut-off-home-strands-kafkajs.md) | open |
 | [Java's consumer can dial a frozen node many times before it asks another](bugs/java-consumer-redials-frozen-node.md) | open |
-| [A Sarama group that begins at the oldest record could be given the end as its starting point](bugs/oldest-group-starts-at-end.md) | partly fixed |
+| [A list of groups could be short if another lister had the same name](bugs/twin-shortens-group-list.md) | partly fixed |
 | [On BookKeeper, records couldn't be read while the metadata store was away](bugs/bookkeeper-reads-need-the-store.md) | a limit of the fault model |
 | [A commit for a deleted topic made its group skip a new topic's records](bugs/commit-reaches-new-topic.md) | settled |
 | [A retry is stored twice once its topic has forgotten the producer](bugs/forgotten-producer-stores-twice.md) | settled |
@@ -80,6 +74,13 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Splits and failovers wait for half of the nodes after the store restarts or elects](bugs/restarted-store-waits-for-nodes.md) | a limit of the fault model |
 | [A wiped store is seeded again if every process that is asked is empty too](bugs/second-ring-beside-unlisted-nodes.md) | a limit of the fault model |
 | [Two store members that are rolled back together can outvote the one that is right](bugs/two-members-rolled-back.md) | a limit of the fault model |
+| [Groups that commit faster than the write rate lose their members](bugs/write-rate-expels-members.md) | fixed |
+| [A late commit can raise an offset once the group's record of changes is full](bugs/full-record-lets-commit-raise.md) | fixed |
+| [A topic that is being created can be shown with one partition](bugs/half-created-topic-has-one-partition.md) | fixed |
+| [Metadata shows a growth that isn't finished](bugs/half-grown-topic-is-shown.md) | fixed |
+| [A confirmed edit of `cleanup.policy` is dropped beside another](bugs/concurrent-policy-edit-lost.md) | fixed |
+| [A home that is cut off from the other nodes keeps its kafkajs clients](bugs/cut-off-home-strands-kafkajs.md) | fixed |
+| [A Sarama group that begins at the oldest record could be given the end as its starting point](bugs/oldest-group-starts-at-end.md) | fixed |
 | [A secret that is given in the wrong place can be repeated in the complaint](bugs/complaints-quote-secrets.md) | fixed |
 | [`cleave mirror check` can call a compacted topic's copy whole after the topic was made anew](bugs/mirror-check-trusts-old-notes.md) | fixed |
 | [A stored record with millions of headers exhausts a Java reader's heap](bugs/many-headers-exhaust-readers.md) | fixed |
@@ -505,3 +506,26 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Watching the cluster counted as load](bugs/watching-counts-as-load.md) | fixed |
 | [The rebalancer moved a wide split's children back](bugs/wide-split-is-moved-back.md) | fixed |
 | [The status missed a zone with the store's quorum, and a node without a zone](bugs/zones-go-unnoticed.md) | fixed |
+| [One topic's backlog held up new records in a consumer's other topics](bugs/backlog-starves-quiet-topics.md) | fixed |
+| [On BookKeeper, readers behind a slow link flooded it with repeats](bugs/bookkeeper-reads-flood-link.md) | fixed |
+| [Readers behind a full link between nodes got storage errors from sound copies](bugs/bulk-link-collapses.md) | fixed |
+| [At a gateway, a carrier that waited delayed its token's other carriers](bugs/carriers-share-a-connection.md) | fixed |
+| [Cleave's client and gateways gave up large requests on a slow link](bugs/client-gives-up-slow-uploads.md) | fixed |
+| [One `read` of a compressed topic gave 408 MB](bugs/compressed-read-is-unbounded.md) | fixed |
+| [`cleave topic consume` failed halfway under its token's read rate](bugs/consume-fails-under-read-rate.md) | fixed |
+| [Many consumers on a slow link got nothing](bugs/crowded-link-reads-nothing.md) | fixed |
+| [One record stamped in the wrong unit spoilt every search by time](bugs/future-timestamp.md) | fixed |
+| [A gateway's response exceeded a `max_bytes` that had just been lowered](bugs/gateway-exceeds-lowered-limit.md) | fixed |
+| [A large batch was never delivered while the reader's other partitions were busy](bugs/large-batch-starves.md) | fixed |
+| [librdkafka couldn't describe a large group](bugs/large-group-not-described.md) | fixed |
+| [A direct list of a few hundred thousand groups always failed](bugs/many-groups-never-listed.md) | fixed |
+| [A group's description lost client ids and subscriptions](bugs/members-lose-their-names.md) | fixed |
+| [A reader that was 6 MB behind waited for `fetch.min.bytes` of 100 KB](bugs/min-bytes-throttles.md) | fixed |
+| [On Java 25, a node with many topics collected garbage without rest](bugs/newer-java-collects-without-rest.md) | fixed |
+| [A run of refused records made Cleave's client time out the sound appends behind it](bugs/refusals-time-out-sound-appends.md) | fixed |
+| [After one restart of its home, Sarama got no starting points](bugs/sarama-skips-after-home-change.md) | fixed |
+| [Many producers on a slow link had nothing stored](bugs/slow-senders-store-nothing.md) | fixed |
+| [A node without a table refused valid settings for good](bugs/starting-node-refuses-valid-settings.md) | fixed |
+| [One tenant could take all of a gateway's connections](bugs/tenant-takes-gateways-connections.md) | fixed |
+| [A stranger's TLS handshakes could hold up appends](bugs/tls-hellos-hold-up-appends.md) | fixed |
+| [`compression.type` was ignored, which crashed a consumer that relied on it](bugs/topic-codec-is-ignored.md) | fixed |
