@@ -1,5 +1,6 @@
 package io.cleave.core.topic;
 
+import io.cleave.core.log.Expired;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +38,10 @@ public final class CopiedBatches implements BatchPass.Receiver {
         return false;
     }
 
+    /** The batches before one that can't be read are still good, unless they have expired with it. */
     CompletableFuture<List<StoredBatch>> result() {
-        return failure == null ? CompletableFuture.completedFuture(batches) : CompletableFuture.failedFuture(failure);
+        return failure == null || (!batches.isEmpty() && !Expired.caused(failure))
+                ? CompletableFuture.completedFuture(batches)
+                : CompletableFuture.failedFuture(failure);
     }
 }

@@ -127,14 +127,26 @@ record IndexedView(
         if (areAllBatches(needed)) {
             return CompletableFuture.completedFuture(placesOf(needed, neededLimit));
         }
-        return Futures.all(
-                        IntStream.range(0, needed.size()).boxed().toList(),
-                        i -> childrenOf(logs, needed.get(i), Pointer.endOf(needed, i, neededLimit)))
+        return Futures.all(IntStream.range(0, needed.size()).boxed().toList(), i -> {
+                    CompletableFuture<List<Pointer>> node =
+                            childrenOf(logs, needed.get(i), Pointer.endOf(needed, i, neededLimit));
+                    return i == 0 ? node : orNone(node);
+                })
                 .thenCompose(nodes -> {
                     List<Pointer> children = new ArrayList<>(IndexEdge.FANOUT * nodes.size());
-                    nodes.forEach(children::addAll);
-                    return descend(logs, children, neededLimit, sought);
+                    int read = 0;
+                    for (; read < nodes.size() && !nodes.get(read).isEmpty(); read++) {
+                        children.addAll(nodes.get(read));
+                    }
+                    return descend(logs, children, Pointer.endOf(needed, read - 1, neededLimit), sought);
                 });
+    }
+
+    /** A read stops short of a node that can't be read. The read that begins there gets the failure. */
+    private static CompletableFuture<List<Pointer>> orNone(CompletableFuture<List<Pointer>> node) {
+        return node.exceptionallyCompose(failure -> Expired.caused(failure)
+                ? CompletableFuture.failedFuture(failure)
+                : CompletableFuture.completedFuture(List.of()));
     }
 
     private static boolean areAllBatches(List<Pointer> pointers) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.ListWriter;
 import io.cleave.core.log.LogReader;
+import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.RecordPosition;
 import io.cleave.core.log.WholeEntries;
@@ -30,11 +31,16 @@ class TopicStartTest {
     private final List<RecordPosition> batches = new ArrayList<>();
     private final Topic topic = Topic.created("orders");
     private int reads;
+    private long lostFrom;
+    private long lostTo;
 
     private final LogReader reader = new WholeEntries() {
         @Override
         public CompletableFuture<byte[]> readEntry(long logId, long entry) {
             reads++;
+            if (entry >= lostFrom && entry < lostTo) {
+                return CompletableFuture.failedFuture(new LostEntryException(logId, entry));
+            }
             return entry < firstKept[(int) logId]
                     ? CompletableFuture.failedFuture(new Expired(logId, entry))
                     : CompletableFuture.completedFuture(entries.get((int) logId).get((int) entry));
@@ -85,6 +91,30 @@ class TopicStartTest {
             if (expected > 0) {
                 assertThatThrownBy(() -> offsetsFrom(expected - 1)).hasCauseInstanceOf(Expired.class);
             }
+        }
+    }
+
+    @Test
+    void aReadOfAnySizeGivesTheRecordsUpToALostBatchOrNode() {
+        append(0, 1000);
+        for (int firstLost = 256; firstLost < 290; firstLost++) {
+            lostFrom = batches.get(firstLost).entry();
+            lostTo = batches.get(900).entry();
+            for (int offset = 200; batches.get(offset).entry() < lostFrom; offset++) {
+                if (!topic.view().read(reader, offset, 1).isCompletedExceptionally()) {
+                    List<StoredBatch> read =
+                            topic.view().read(reader, offset, 1 << 20).join();
+                    assertThat(read)
+                            .extracting(StoredBatch::offset)
+                            .isNotEmpty()
+                            .isEqualTo(LongStream.range(offset, offset + read.size())
+                                    .boxed()
+                                    .toList());
+                }
+            }
+            assertThat(topic.view().read(reader, 200, 1 << 20).join()).isNotEmpty();
+            assertThatThrownBy(topic.view().read(reader, firstLost, 1 << 20)::join)
+                    .hasCauseInstanceOf(LostEntryException.class);
         }
     }
 
