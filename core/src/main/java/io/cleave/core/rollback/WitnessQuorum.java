@@ -14,11 +14,12 @@ import java.util.stream.Collectors;
 /**
  * How many nodes must have compared the store with their marks since it last started: half of those that the table
  * counts on, rounded up. Waiting for all would let one dead machine stop the cluster. For the same reason, if one
- * machine runs most of the nodes, one node on each of most machines will do.
+ * machine runs most of the nodes, one node on each of most machines will do. A drained node knows as much as any other, so
+ * it counts until the table has seen it stop.
  *
  * @param epochBeganAt the first table version of this epoch. Nodes that joined earlier remember only what was given up
  * @param justMoved whether nothing has been committed since a complete backup, so that two stores may have this table. Each
- *     then needs more than half of all the nodes that aren't drained, stopped ones included, so only one can find enough
+ *     then needs more than half of the nodes, with stopped ones that aren't drained, so only one can find enough
  */
 public record WitnessQuorum(long epochBeganAt, boolean justMoved) {
     private static final int NODES_NAMED = 10;
@@ -32,17 +33,19 @@ public record WitnessQuorum(long epochBeganAt, boolean justMoved) {
 
     /** Empty if there are enough, and otherwise what is being waited for. */
     public Optional<String> shortfall(Table table, Collection<Witness> witnesses) {
-        Optional<String> lacking =
-                shortfall(table, witnesses, member -> !member.draining() || table.reliesOnLogOf(member.incarnation()));
-        // A drained node may be switched off, so it is never waited for. While it runs, it knows as much as any other.
-        return justMoved
-                        || lacking.isEmpty()
-                        || shortfall(table, witnesses, member -> true).isPresent()
-                ? lacking
-                : Optional.empty();
+        Optional<String> lacking = shortfall(table, witnesses, member -> true, justMoved);
+        return lacking.isPresent() && justMoved && winsATie(table, witnesses) ? Optional.empty() : lacking;
     }
 
-    private Optional<String> shortfall(Table table, Collection<Witness> witnesses, Predicate<Member> counts) {
+    /** Of two stores with half of the nodes each, only one can have most of those that aren't drained. */
+    private boolean winsATie(Table table, Collection<Witness> witnesses) {
+        Predicate<Member> undrained = member -> !member.draining() || table.reliesOnLogOf(member.incarnation());
+        return shortfall(table, witnesses, member -> true, false).isEmpty()
+                && shortfall(table, witnesses, undrained, true).isEmpty();
+    }
+
+    private Optional<String> shortfall(
+            Table table, Collection<Witness> witnesses, Predicate<Member> counts, boolean overHalf) {
         Map<Integer, String> expected = expected(table, counts);
         if (expected.isEmpty()) {
             // A node of an epoch that the store has lost would object, so one has to be asked.
@@ -58,8 +61,8 @@ public record WitnessQuorum(long epochBeganAt, boolean justMoved) {
                 .filter(expected::containsKey)
                 .collect(Collectors.toSet());
         int more = Math.max(
-                shareOf(expected.size()) - (expected.size() - silent.size()),
-                shareOf(withMarks.size() + silent.size()) - withMarks.size());
+                shareOf(expected.size(), overHalf) - (expected.size() - silent.size()),
+                shareOf(withMarks.size() + silent.size(), overHalf) - withMarks.size());
         boolean enough = more <= 0;
         if (isLopsided(expected)) {
             boolean mostMachines = 2 * machinesOf(withMarks, expected) > machinesOf(expected.keySet(), expected);
@@ -73,8 +76,8 @@ public record WitnessQuorum(long epochBeganAt, boolean justMoved) {
                 .formatted(Math.max(1, more), named, silent.size() > named.size() ? " and others" : ""));
     }
 
-    private int shareOf(int nodes) {
-        return justMoved && nodes > 0 ? nodes / 2 + 1 : (nodes + 1) / 2;
+    private static int shareOf(int nodes, boolean overHalf) {
+        return overHalf && nodes > 0 ? nodes / 2 + 1 : (nodes + 1) / 2;
     }
 
     /** Whether losing one machine, which a cluster of three or more must survive, could leave under half of the nodes. */

@@ -86,19 +86,23 @@ class WitnessQuorumTest {
     }
 
     @Test
-    void drainedNodesAreNotWaitedFor() {
-        Table drained = after(
-                FIVE,
-                FIVE.members().subList(0, 3).stream()
-                        .map(each -> new Change.PutMember(
-                                new Member(each.info(), each.run(), each.incarnation(), true, true)))
-                        .toArray(Change[]::new));
+    void drainedNodesCountUntilTheyAreSeenToStop() {
+        Table drained = drainThree(FIVE);
         WitnessQuorum afterAMove = new WitnessQuorum(0, true);
 
-        assertThat(USUAL.shortfall(drained, withMarks(3))).isEmpty();
+        assertThat(USUAL.shortfall(drained, withMarks(3, 4))).contains("1 more of nodes [0, 1, 2]");
         assertThat(USUAL.shortfall(drained, withMarks(0, 1, 2))).isEmpty();
-        assertThat(afterAMove.shortfall(drained, withMarks(3, 4))).isEmpty();
-        assertThat(afterAMove.shortfall(drained, withMarks(0, 1, 2, 3))).contains("1 more of nodes [4]");
+        assertThat(afterAMove.shortfall(drained, withMarks(3, 4))).isPresent();
+
+        Table halfDrained = drainThree(withNodes(SEEDED, 6));
+        assertThat(afterAMove.shortfall(halfDrained, withMarks(3, 4, 5))).isEmpty();
+        assertThat(afterAMove.shortfall(halfDrained, withMarks(0, 1, 2))).isPresent();
+
+        List<Member> leaving = drained.members().subList(0, 3);
+        Table switchedOff = bury(evict(drained, leaving), leaving);
+        assertThat(USUAL.shortfall(switchedOff, withMarks(3))).isEmpty();
+        assertThat(afterAMove.shortfall(switchedOff, withMarks(3, 4))).isEmpty();
+        assertThat(afterAMove.shortfall(switchedOff, withMarks(0, 1, 2, 3))).contains("1 more of nodes [4]");
     }
 
     @Test
@@ -150,6 +154,15 @@ class WitnessQuorumTest {
                 table,
                 members.stream()
                         .map(each -> new Change.Bury(each.incarnation()))
+                        .toArray(Change[]::new));
+    }
+
+    private static Table drainThree(Table table) {
+        return after(
+                table,
+                table.members().subList(0, 3).stream()
+                        .map(each -> new Change.PutMember(
+                                new Member(each.info(), each.run(), each.incarnation(), true, true)))
                         .toArray(Change[]::new));
     }
 }

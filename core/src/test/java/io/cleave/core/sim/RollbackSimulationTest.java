@@ -205,17 +205,9 @@ class RollbackSimulationTest {
         return Optional.of(snapshot);
     }
 
-    /**
-     * The promise holds if more than half of the nodes that the snapshot counts on have something that it lacks. Half
-     * will do to confirm a store whether or not the drained ones are counted, so that must be so both ways.
-     */
+    /** The promise holds if more than half of the nodes that the snapshot counts on have something that it lacks. */
     private static boolean isEvidenceEnough(StoreSimulation sim, FakeStore snapshot) {
-        List<NodeHost> undrained = sim.nodesCountedOnBy(snapshot.table(), false);
-        return areMostAhead(sim.nodesCountedOnBy(snapshot.table(), true), snapshot)
-                && (undrained.isEmpty() || areMostAhead(undrained, snapshot));
-    }
-
-    private static boolean areMostAhead(List<NodeHost> countedOn, FakeStore snapshot) {
+        List<NodeHost> countedOn = sim.nodesCountedOnBy(snapshot.table());
         long ahead = countedOn.stream()
                 .filter(node -> VerifyingStoreClient.of(node).disk.isAheadOf(snapshot))
                 .count();

@@ -3,6 +3,7 @@ package io.cleave.core.sim;
 import static io.cleave.core.sim.World.SECOND;
 
 import io.cleave.core.sim.Stores.Location;
+import io.cleave.core.table.Table;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -37,8 +38,8 @@ class SecondStoreSimulationTest {
             // The backup has the old store ask for as many witnesses as the new one does.
             sim.cluster.store.restoreFromBackup();
             List<NodeHost> countedOn = sim.nodesCountedOnAroundAMove(sim.cluster.store.table());
-            boolean oldOneGoesOn =
-                    2 * countedOn.stream().filter(missed::contains).count() > countedOn.size();
+            long lead = leadOf(missed, countedOn);
+            boolean oldOneGoesOn = lead > 0 || (lead == 0 && leadOf(missed, undrained(sim, countedOn)) > 0);
             if (oldOneGoesOn) {
                 FakeStore restored = sim.stores.watched(sim.cluster.store.copy());
                 restored.restoreFromBackup();
@@ -53,6 +54,19 @@ class SecondStoreSimulationTest {
             correct(sim, oldOneGoesOn ? Location.FIRST : Location.SECOND);
             return true;
         });
+    }
+
+    private static long leadOf(List<FollowingHost> side, List<NodeHost> all) {
+        return 2 * all.stream().filter(side::contains).count() - all.size();
+    }
+
+    private static List<NodeHost> undrained(StoreSimulation sim, List<NodeHost> nodes) {
+        Table table = sim.cluster.store.table();
+        return table.members().stream()
+                .filter(member -> !member.draining() || table.reliesOnLogOf(member.incarnation()))
+                .map(member -> sim.cluster.nodes.get(member.id()))
+                .filter(nodes::contains)
+                .toList();
     }
 
     /** Returns the old store, which goes on running. */

@@ -69,9 +69,8 @@ final class StoreSimulation {
                 .toList();
     }
 
-    List<NodeHost> nodesCountedOnBy(Table table, boolean drainedToo) {
+    List<NodeHost> nodesCountedOnBy(Table table) {
         return table.members().stream()
-                .filter(member -> drainedToo || !isDrained(member, table))
                 .map(Member::incarnation)
                 .filter(incarnation -> !table.isBuried(incarnation))
                 .map(cluster::hostOf)
@@ -220,13 +219,8 @@ final class StoreSimulation {
 
     List<NodeHost> nodesCountedOnAroundAMove(Table table) {
         return table.members().stream()
-                .filter(member -> !isDrained(member, table))
+                .filter(member -> !member.draining() || !table.isBuried(member.incarnation()))
                 .map(member -> cluster.nodes.get(member.id()))
                 .toList();
-    }
-
-    private static boolean isDrained(Member member, Table table) {
-        return member.draining()
-                && (table.isBuried(member.incarnation()) || !table.reliesOnLogOf(member.incarnation()));
     }
 }

@@ -22,18 +22,13 @@ class RecentLedgersTest {
             (self, method, arguments) -> method.getName().equals("ledgers") ? all : finished);
 
     @Test
-    void ofAThousandWritersOnlyTheLatestAreChecked() throws IOException {
-        long newestTable = write(9, 2000, 0);
-        for (int writer = 1000; writer > 0; writer--) {
+    void whatRepairBringsLaterHidesNoWritersNewestLedger() throws IOException {
+        long lastToBegin = write(5, 0, 1);
+        for (int writer = 1; writer <= 1000; writer++) {
             write(5, writer, 0);
         }
-        long lastFinished = write(5, 500, 1);
-        long inTheOpenFile = Ledger.id(5, 600, 1);
-        all.add(inTheOpenFile);
 
-        assertThat(RecentLedgers.on(disk))
-                .hasSizeLessThan(40)
-                .contains(newestTable, lastFinished, inTheOpenFile, Ledger.id(5, 1, 0));
+        assertThat(RecentLedgers.on(disk)).hasSize(1001).contains(lastToBegin);
     }
 
     @Test
