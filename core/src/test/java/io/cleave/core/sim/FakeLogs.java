@@ -188,6 +188,9 @@ final class FakeLogs implements LogLayer {
         return new Logs() {
             private final RemainsSearch search = new RemainsSearch(this, this::durableEnds, host::table, life);
 
+            /** Whether this life has begun to look through all logs, for what a loss has left. */
+            private boolean searches;
+
             @Override
             public Writer open(long logId, Listener listener) {
                 FakeLog log = log(logId);
@@ -257,6 +260,7 @@ final class FakeLogs implements LogLayer {
 
             @Override
             public CompletableFuture<Map<Long, Long>> durableEnds() {
+                searches |= !losses.isEmpty();
                 return remotely(host, life, FakeLogs.this::durableEnds);
             }
 
@@ -274,8 +278,8 @@ final class FakeLogs implements LogLayer {
             public CompletableFuture<byte[]> readEntry(long logId, long entry) {
                 byte[] bytes = durableEntry(logId, entry);
                 log(logId).entriesRead++;
-                if (!losses.isEmpty()) {
-                    // Heirs and searches then read whatever is left.
+                if (searches || losses.endIn(logId) > 0) {
+                    // A search reads whatever is left, and so does the heir of a damaged log.
                     return remotely(host, life, () -> unlessGone(logId, entry, bytes.clone()))
                             .thenCompose(read -> read);
                 }

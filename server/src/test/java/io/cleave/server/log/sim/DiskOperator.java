@@ -5,7 +5,6 @@ import static io.cleave.core.sim.World.SECOND;
 
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.sim.Cluster;
-import io.cleave.core.sim.CoordinatorHost;
 import io.cleave.core.sim.Nemesis;
 import io.cleave.core.sim.World;
 import io.cleave.server.log.chain.Chain;
@@ -23,7 +22,8 @@ import java.util.regex.Pattern;
  */
 final class DiskOperator {
     private static final long REACTION_TIME = 10 * SECOND;
-    private static final Pattern AWAITED_DISK = Pattern.compile("waiting for the disks that nodes \\[(\\d+)");
+    private static final Pattern AWAITED_DISK =
+            Pattern.compile("waiting for the disks that nodes \\[(\\d+)[^;]*? of ledger (\\d+)");
 
     private final RealLogs logs;
     private final Cluster cluster;
@@ -57,18 +57,26 @@ final class DiskOperator {
         stopped = true;
     }
 
-    /** A node may have joined by itself before the others' loss was accepted. It is named only if the status asks for that. */
+    /** A node may have joined by itself before the others' loss was accepted. It is named only if the status asks for that, for a ledger which that loss wrote off. */
     private void giveUpAwaitedDisk() {
         Matcher awaited =
                 AWAITED_DISK.matcher(String.join("; ", cluster.leader().waitingFor()));
-        boolean hasAcceptedAny =
-                cluster.store.table().members().stream().anyMatch(member -> member.lossAcceptedAt() > 0);
-        if (hasAcceptedAny && awaited.find() && isEverythingOnAttachedDisks()) {
-            cluster.leader()
-                    .request(
-                            new OperatorRequest.AcceptLoss(Integer.parseInt(awaited.group(1)), "operator"),
-                            answer -> {});
+        while (awaited.find()) {
+            if (isWrittenOff(Long.parseLong(awaited.group(2))) && isEverythingOnAttachedDisks()) {
+                acceptLoss(logs.machines().get(Integer.parseInt(awaited.group(1))));
+                return;
+            }
         }
+    }
+
+    private boolean isWrittenOff(long ledgerId) {
+        return logs.audit.allLedgers().stream()
+                .anyMatch(ledger -> ledger.id() == ledgerId && ledger.isWrittenOff(cluster.store.table()));
+    }
+
+    private void acceptLoss(Machine machine) {
+        logs.moments.announce(LogMoment.LOSS_ACCEPTED, List.of(machine.host));
+        cluster.leader().request(new OperatorRequest.AcceptLoss(machine.host.id(), "operator"), answer -> {});
     }
 
     private boolean waits(Machine machine) {
@@ -77,9 +85,7 @@ final class DiskOperator {
 
     private void help(Machine machine) {
         if (world.chance(0.8) && isEverythingOnAttachedDisks()) {
-            logs.moments.announce(LogMoment.LOSS_ACCEPTED, List.of(machine.host));
-            CoordinatorHost leader = cluster.leader();
-            leader.request(new OperatorRequest.AcceptLoss(machine.host.id(), "operator"), answer -> {});
+            acceptLoss(machine);
         } else {
             logs.moments.announce(LogMoment.DISK_PUT_BACK, List.of(machine.host));
             FakeDisk listed = listedDisk(machine);
