@@ -33,17 +33,25 @@ final class ZoneFaults {
         deck.draw().run();
     }
 
-    /** The first to return lacks what was written while it was away. Had it restarted, it would wait for the second. */
+    /**
+     * The first to return has restarted, and lacks what was written while it was away. Only its store member is paused instead,
+     * since a restarted one must wait for the second zone (journal/standby-copies.md).
+     */
     void loseTwo() {
         List<List<ServerProcess>> zones = zonesOnceOneCanBeLost();
-        stage.evidence.tell("the zone of %s is paused".formatted(zones.get(0)));
-        zones.get(0).forEach(injector::pause);
+        List<ServerProcess> members =
+                zones.get(0).stream().filter(process -> process.has(Role.STORE)).toList();
+        List<ServerProcess> rest = zones.get(0).stream()
+                .filter(process -> !members.contains(process))
+                .toList();
+        members.forEach(injector::pause);
+        kill(rest);
         serveForAWhile();
-        stage.evidence.tell("the zone of %s is killed".formatted(zones.get(1)));
-        zones.get(1).forEach(ServerProcess::kill);
+        kill(zones.get(1));
         Workers.rest(stage.random.nextInt(4000));
         stage.evidence.tell("  the first zone returns");
-        zones.get(0).forEach(ServerProcess::resume);
+        members.forEach(ServerProcess::resume);
+        rest.forEach(ServerProcess::start);
         serveForAWhile();
     }
 
@@ -57,6 +65,11 @@ final class ZoneFaults {
     private void cutOff(List<ServerProcess> zone) {
         Party rest = Party.of(stage.cluster.processes()).without(Party.of(zone));
         injector.disturb(stage.network.cut(Party.of(zone), rest, stage.random.nextBoolean()));
+    }
+
+    private void kill(List<ServerProcess> zone) {
+        stage.evidence.tell("the zone of %s is killed".formatted(zone));
+        zone.forEach(ServerProcess::kill);
     }
 
     private static void spoil(List<ServerProcess> zone, Consumer<ServerProcess> damage) {

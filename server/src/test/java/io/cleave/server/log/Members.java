@@ -29,6 +29,7 @@ public final class Members {
     private final Map<Integer, Member> members = new TreeMap<>();
     private long version;
     private long epoch;
+    private int level = FormatLevel.FIRST;
     private Retention retention = Retention.DEFAULT;
     private volatile Table table = Table.UNSEEDED;
 
@@ -41,6 +42,22 @@ public final class Members {
         return members;
     }
 
+    /** One node on a machine of its own in each zone named, at the newest format level. */
+    public static Members inZones(String... zones) {
+        Members members = new Members().atNewestLevel();
+        for (int node = 0; node < zones.length; node++) {
+            Address address = new Address("127.0.0.1", node + 1);
+            members.join(new NodeInfo(node, "machine" + node, address, address, address).inZone(zones[node]));
+        }
+        return members;
+    }
+
+    /** From the next change on. */
+    public Members atNewestLevel() {
+        level = FormatLevel.newest();
+        return this;
+    }
+
     public Table table() {
         return table;
     }
@@ -50,8 +67,12 @@ public final class Members {
     }
 
     Incarnation join(int node, String machine, Address bookie) {
-        Incarnation incarnation = new Incarnation(node, version + 1);
-        put(new Member(new NodeInfo(node, machine, bookie, bookie, bookie), 0, incarnation, true, false));
+        return join(new NodeInfo(node, machine, bookie, bookie, bookie).inZone(table.zoneOf(node)));
+    }
+
+    private Incarnation join(NodeInfo info) {
+        Incarnation incarnation = new Incarnation(info.id(), version + 1);
+        put(new Member(info, 0, incarnation, true, false));
         return incarnation;
     }
 
@@ -183,7 +204,7 @@ public final class Members {
                 3,
                 1,
                 Policy.OFF,
-                FormatLevel.FIRST,
+                level,
                 retention,
                 List.of(),
                 List.of(),
@@ -209,7 +230,7 @@ public final class Members {
                 1,
                 1,
                 Policy.OFF,
-                FormatLevel.FIRST,
+                level,
                 retention,
                 List.of(),
                 List.of(),

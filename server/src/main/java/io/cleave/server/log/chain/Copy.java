@@ -6,7 +6,7 @@ import io.cleave.core.table.Table;
 /**
  * What one node's bookie is known to hold of a ledger.
  *
- * @param whole it held every entry of the ledger below this one. In an open ledger it is 0, or {@link #DAMAGED}
+ * @param whole it held every entry of the ledger below this one. In an open ledger it is 0, {@link #DAMAGED} or {@link #STANDBY}
  * @param asOf a table version. A bookie that has restarted since may have lost any of them
  * @param scrubbedAtAgeMs how old the ledger was when this copy was last made or read through
  * @param disk the id of the disk that the writer used, or that repair last made it whole on
@@ -14,6 +14,9 @@ import io.cleave.core.table.Table;
 public record Copy(int node, long whole, long asOf, long scrubbedAtAgeMs, long disk) {
     /** Marks a copy of an open ledger whose bookie has lost entries that the writer believes it to have. */
     static final long DAMAGED = -1;
+
+    /** Marks a copy of an open ledger whose bookie's word the writer never counts, so that every durable entry is on both others. */
+    static final long STANDBY = -2;
 
     public boolean isDamagedWhileOpen() {
         return whole == DAMAGED;

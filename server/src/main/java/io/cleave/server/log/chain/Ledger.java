@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -76,11 +77,34 @@ public record Ledger(
 
     /** Binds a new ledger to the disks that its nodes have now. */
     public Ledger onDisksOf(Table table) {
-        List<Copy> bound = copies.stream()
-                .map(copy -> copy.onDisk(
-                        Objects.requireNonNull(table.member(copy.node())).info().disk()))
+        return withEachCopy(copy -> copy.onDisk(
+                Objects.requireNonNull(table.member(copy.node())).info().disk()));
+    }
+
+    /** This new ledger, with a node whose bookie makes no entry durable. A closer may still store copies there. */
+    public Ledger withStandby(int node) {
+        return withEachCopy(copy -> copy.node() == node ? copy.wholeBelow(Copy.STANDBY) : copy);
+    }
+
+    /** To forget a standby is always safe for a closer, which then only needs more answers. */
+    public Ledger withoutStandby() {
+        return withEachCopy(copy -> copy.whole() == Copy.STANDBY ? copy.wholeBelow(0) : copy);
+    }
+
+    /** The nodes of an open ledger whose word its writer counts. */
+    public List<Integer> countedNodes() {
+        return copies.stream()
+                .filter(copy -> copy.whole() != Copy.STANDBY)
+                .map(Copy::node)
                 .toList();
-        return new Ledger(id, first, end, bound, ageMs, externalId, beganAt, endedAt);
+    }
+
+    public boolean hasStandby() {
+        return countedNodes().size() < copies.size();
+    }
+
+    private Ledger withEachCopy(UnaryOperator<Copy> change) {
+        return new Ledger(id, first, end, copies.stream().map(change).toList(), ageMs, externalId, beganAt, endedAt);
     }
 
     /** Two, except in a cluster of one node. */

@@ -44,17 +44,7 @@ final class ZoneLoss {
     }
 
     void run() {
-        await("the ring is dealt out", cluster::isAtRest);
-        cluster.traffic.touchAll();
-        await("the first appends are acknowledged", cluster.traffic::isDrained);
-        logs.configureZones();
-        cluster.restartEverything();
-        cluster.audit.expectCalmFrom(Long.MAX_VALUE);
-        await("the old ledgers are spread", this::isSpread);
-
-        List<Machine> zone = machinesOf("zone" + world.random.nextInt(3));
-        loseUnderTraffic(zone);
-        cluster.settleAndReadBack();
+        List<Machine> zone = loseAZone();
         await(
                 "ended ledgers have three copies in the two zones",
                 () -> report(ledger -> !ledger.isOpen()).shortLedgers() == 0);
@@ -68,6 +58,57 @@ final class ZoneLoss {
         }
         await("the zone has its copies back", this::isSpread);
         cluster.settleAndReadBack();
+    }
+
+    /** With one zone down, machines of the others restart, and then a second zone is lost. Either zone's return must be enough. */
+    void runWithFurtherFaults() {
+        List<Machine> first = loseAZone();
+        List<Machine> rest =
+                logs.machines().stream().filter(each -> !first.contains(each)).toList();
+        String restarted = world.any(rest).host.machine();
+        boolean all = world.chance(0.3);
+        List<Machine> struck = rest.stream()
+                .filter(each -> all || each.host.machine().equals(restarted))
+                .toList();
+        crashUnderTraffic(struck);
+        startAndServe(struck);
+
+        List<Machine> second = machinesOf(RealLogs.zoneOf(world.any(rest).host.machine()));
+        crashUnderTraffic(second);
+        boolean firstReturnsFirst = world.chance(0.5);
+        startAndServe(firstReturnsFirst ? first : second);
+        startAndServe(firstReturnsFirst ? second : first);
+        await("the zones have their copies back", this::isSpread);
+    }
+
+    private void crashUnderTraffic(List<Machine> machines) {
+        cluster.traffic.start(100 * World.MS, 0);
+        world.runFor(world.between(World.SECOND, 2 * World.SECOND));
+        machines.forEach(machine -> machine.host.crash());
+        world.runFor(world.between(World.MS, 15 * World.SECOND));
+    }
+
+    private void startAndServe(List<Machine> machines) {
+        machines.forEach(machine -> machine.host.start());
+        cluster.traffic.stop();
+        cluster.traffic.touchAll();
+        await("every append is acknowledged", cluster.traffic::isDrained);
+        cluster.settleAndReadBack();
+    }
+
+    private List<Machine> loseAZone() {
+        await("the ring is dealt out", cluster::isAtRest);
+        cluster.traffic.touchAll();
+        await("the first appends are acknowledged", cluster.traffic::isDrained);
+        logs.configureZones();
+        cluster.restartEverything();
+        cluster.audit.expectCalmFrom(Long.MAX_VALUE);
+        await("the old ledgers are spread", this::isSpread);
+
+        List<Machine> zone = machinesOf("zone" + world.random.nextInt(3));
+        loseUnderTraffic(zone);
+        cluster.settleAndReadBack();
+        return zone;
     }
 
     private void loseUnderTraffic(List<Machine> zone) {

@@ -18,4 +18,9 @@ class ZoneSimulationTest {
     void everyOtherFaultEndsWithCopiesInThreeZones() throws IOException {
         Seeds.runAll(300, REPLAY + "every*", LogSimulation::runInZones);
     }
+
+    @Test
+    void restartsNeedNoThirdZoneAndOneOfTwoLostZonesIsEnough() throws IOException {
+        Seeds.runAll(20, REPLAY + "restarts*", (seed, trace) -> new ZoneLoss(seed, trace).runWithFurtherFaults());
+    }
 }

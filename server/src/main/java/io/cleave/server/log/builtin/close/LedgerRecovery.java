@@ -9,7 +9,6 @@ import io.cleave.server.log.chain.Copy;
 import io.cleave.server.log.chain.Ledger;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -59,7 +58,10 @@ final class LedgerRecovery {
     /** Any stamp is a safe start. Waiting for two telling answers only keeps the walk short. */
     private void findStart() {
         Predicate<BookieAnswer> telling = answer -> answer.has() || answer.kind() == BookieAnswer.Kind.NEVER_HAD;
-        ask(this::askForNewest, answers -> answers.stream().filter(telling).count() >= quorum)
+        ask(
+                        this::askForNewest,
+                        answers -> answers.values().stream().filter(telling).count() >= quorum
+                                || answers.keySet().containsAll(ledger.countedNodes()))
                 .thenRun(() -> examineFrom(ledger.first()));
     }
 
@@ -87,7 +89,7 @@ final class LedgerRecovery {
     private void examine(long entry) {
         ask(node -> fenceAndRead(node, entry), answers -> verdict(answers) != RecoveryVerdict.UNDECIDED)
                 .thenAccept(answers -> {
-                    switch (verdict(answers.values())) {
+                    switch (verdict(answers)) {
                         case PRESENT -> {
                             keep(entry, answers);
                             examineFrom(entry + 1);
@@ -148,7 +150,7 @@ final class LedgerRecovery {
                         node -> bookies.restore(node, ledger.id(), entry, stamp, found.payload(), true),
                         this::enoughStored)
                 .thenAccept(stored -> {
-                    if (!enoughStored(stored.values())) {
+                    if (!enoughStored(stored)) {
                         giveUp("to store a second copy of entry " + entry, stored, done -> !done);
                     }
                 }));
@@ -159,20 +161,27 @@ final class LedgerRecovery {
                 .thenRun(() -> ended.complete(ledger.endingAt(end, place -> stamp.everywhere())));
     }
 
-    private RecoveryVerdict verdict(Collection<BookieAnswer> answers) {
-        List<BookieAnswer.Kind> kinds = answers.stream().map(BookieAnswer::kind).toList();
-        return ledger.isWrittenOff(bookies.table())
-                ? RecoveryVerdict.ofWrittenOff(nodes.size(), kinds)
-                : RecoveryVerdict.of(nodes.size(), kinds);
+    /** A standby need not say that it lacks an entry, since its having one made none durable. */
+    private RecoveryVerdict verdict(Map<Integer, BookieAnswer> answers) {
+        boolean writtenOff = ledger.isWrittenOff(bookies.table());
+        List<Integer> judges = writtenOff ? nodes : ledger.countedNodes();
+        List<BookieAnswer.Kind> kinds = answers.entrySet().stream()
+                .filter(answer ->
+                        judges.contains(answer.getKey()) || answer.getValue().has())
+                .map(answer -> answer.getValue().kind())
+                .toList();
+        return writtenOff
+                ? RecoveryVerdict.ofWrittenOff(judges.size(), kinds)
+                : RecoveryVerdict.of(judges.size(), kinds);
     }
 
-    private boolean enoughStored(Collection<Boolean> stored) {
-        return Collections.frequency(stored, true) >= quorum;
+    private boolean enoughStored(Map<Integer, Boolean> stored) {
+        return Collections.frequency(stored.values(), true) >= quorum;
     }
 
     /** The answers by node, as soon as they are enough or are all in. */
     private <T> CompletableFuture<Map<Integer, T>> ask(
-            IntFunction<CompletableFuture<T>> question, Predicate<Collection<T>> enough) {
+            IntFunction<CompletableFuture<T>> question, Predicate<Map<Integer, T>> enough) {
         CompletableFuture<Map<Integer, T>> result = new CompletableFuture<>();
         Map<Integer, T> answers = new TreeMap<>();
         for (int node : nodes) {
@@ -180,7 +189,7 @@ final class LedgerRecovery {
                     .thenAcceptAsync(
                             answer -> {
                                 answers.put(node, answer);
-                                if (answers.size() == nodes.size() || enough.test(answers.values())) {
+                                if (answers.size() == nodes.size() || enough.test(answers)) {
                                     result.complete(new TreeMap<>(answers));
                                 }
                             },

@@ -22,18 +22,20 @@ final class MovedLedger {
     private MovedLedger() {}
 
     static CompletableFuture<Ledger> recover(Bookies bookies, Ledger open, boolean isRestored) {
-        return LedgerRecovery.recover(bookies, open).thenCompose(ended -> {
-            Table table = bookies.table();
-            boolean doubtful =
-                    ended.end() == ended.first() || open.copies().stream().anyMatch(copy -> copy.isReplaced(table));
-            if (!isRestored && !(doubtful && mayHaveMoved(open, table))) {
-                return CompletableFuture.completedFuture(ended);
-            }
-            return search(bookies, open, ended, table)
-                    .thenCompose(found -> isRestored
-                            ? unlessUnlistedNodesMayHaveMore(bookies, open, found, table)
-                            : CompletableFuture.completedFuture(found));
-        });
+        // In a lost history, repair may have left a standby with the only copy that is in reach.
+        return LedgerRecovery.recover(bookies, isRestored ? open.withoutStandby() : open)
+                .thenCompose(ended -> {
+                    Table table = bookies.table();
+                    boolean doubtful = ended.end() == ended.first()
+                            || open.copies().stream().anyMatch(copy -> copy.isReplaced(table));
+                    if (!isRestored && !(doubtful && mayHaveMoved(open, table))) {
+                        return CompletableFuture.completedFuture(ended);
+                    }
+                    return search(bookies, open, ended, table)
+                            .thenCompose(found -> isRestored
+                                    ? unlessUnlistedNodesMayHaveMore(bookies, open, found, table)
+                                    : CompletableFuture.completedFuture(found));
+                });
     }
 
     /** It waits for nodes that only others remember in the same cases as for those of the table. */

@@ -34,6 +34,7 @@ final class LedgerWriter {
     private final Envelope envelope;
     private final Logs.Listener listener;
     private final FullDisks fullDisks;
+    private final IntConsumer storedLate;
     private final long startedAt;
     private final ThirdCopy thirdCopy;
     private final Alarm thirdCopyDue;
@@ -50,14 +51,17 @@ final class LedgerWriter {
     private boolean usingReserve;
     private boolean stopped;
 
+    /** @param storedLate hears of each node that stores an entry after this ledger was left */
     LedgerWriter(
             WriteQuorum quorum,
             Table table,
             Tail tail,
             AddSender bookies,
             FullDisks fullDisks,
+            IntConsumer storedLate,
             Logs.Listener listener) {
         this.fullDisks = fullDisks;
+        this.storedLate = storedLate;
         this.quorum = quorum;
         this.tail = tail;
         this.bookies = bookies;
@@ -157,7 +161,7 @@ final class LedgerWriter {
     /** Calls back if as many bookies as would make an entry durable say that the ledger isn't fenced. */
     void checkOpen(Runnable open) {
         AtomicInteger unfenced = new AtomicInteger();
-        for (int node : quorum.ledger().nodes()) {
+        for (int node : quorum.ledger().countedNodes()) {
             if (!failedChecks.contains(node)) {
                 probe(node, true, code -> {
                     if (code != Code.OK) {
@@ -229,6 +233,9 @@ final class LedgerWriter {
     private void request(int node, long id, ReferenceCounted request, IntConsumer result) {
         bookies.add(node, quorum.ledger().id(), id, request, code -> {
             if (stopped) {
+                if (code == Code.OK && !EntryIds.isProbe(id)) {
+                    storedLate.accept(node);
+                }
                 return;
             }
             // Only a closer fences, and only after marking the chain. A restarted bookie refuses in another way.

@@ -320,23 +320,24 @@ public final class LogWriter implements Logs.Writer {
     private void switchTo(Ledger next) {
         Ledger ended = current == null ? null : current.stop();
         WriteQuorum quorum = new WriteQuorum(next.startingAt(ended == null ? 0 : ended.end()), budget.windowBytes());
-        current = new LedgerWriter(quorum, tables.get(), tail, bookies, policy.fullDisks(), new Logs.Listener() {
-            @Override
-            public void durable(long entries) {
-                sampler.durable(entries, bookies.loop().nanos());
-                listener.durable(entries);
-            }
+        current = new LedgerWriter(
+                quorum, tables.get(), tail, bookies, policy.fullDisks(), policy::storedLate, new Logs.Listener() {
+                    @Override
+                    public void durable(long entries) {
+                        sampler.durable(entries, bookies.loop().nanos());
+                        listener.durable(entries);
+                    }
 
-            @Override
-            public void fenced() {
-                stopAsFenced();
-            }
+                    @Override
+                    public void fenced() {
+                        stopAsFenced();
+                    }
 
-            @Override
-            public void full(boolean nowFull) {
-                setFull(nowFull);
-            }
-        });
+                    @Override
+                    public void full(boolean nowFull) {
+                        setFull(nowFull);
+                    }
+                });
         laggingNodes = List.of();
         current.followDiskSpace();
         current.send();

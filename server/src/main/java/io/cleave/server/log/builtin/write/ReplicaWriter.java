@@ -28,6 +28,8 @@ final class ReplicaWriter {
     private boolean waiting;
     private long waitingSince;
     private long usualWaitNanos;
+    private boolean hasStored;
+    private long storedAt;
 
     ReplicaWriter(long first, int windowBytes) {
         this.windowBytes = windowBytes;
@@ -71,6 +73,10 @@ final class ReplicaWriter {
         return usualWaitNanos;
     }
 
+    boolean hasStoredSince(long nanos) {
+        return hasStored && storedAt - nanos >= 0;
+    }
+
     boolean isSound() {
         return !paused && !failing;
     }
@@ -105,6 +111,8 @@ final class ReplicaWriter {
         usualWaitNanos += Math.min(now - waitingSince - usualWaitNanos, usualWaitNanos + ThirdCopy.PATIENCE_NANOS)
                 / WAITS_AVERAGED;
         failing = false;
+        hasStored = true;
+        storedAt = now;
         waiting = inFlight > 0;
         waitingSince = now;
         if (entry == confirmed) {

@@ -7,9 +7,7 @@ import io.cleave.server.log.chain.Copy;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.chain.Placement;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
@@ -21,13 +19,14 @@ import java.util.stream.IntStream;
 /** Decides when a writer should move to a new ledger, and on which bookies. */
 public final class RollPolicy {
 
-    private static final long SHUN_NANOS = TimeUnit.SECONDS.toNanos(30);
-
     /**
      * When every bookie is slow, each roll only adds connections, ledgers and repair to the load. So each one that is
      * made for slowness doubles the wait for the next, until there has been a calm spell.
      */
     private static final long MAX_TIMEOUT_NANOS = 32 * ReplicaWriter.STUCK_NANOS;
+
+    /** Beside a bookie that is down, a stuck one stalls the log. The writer must have left it before it is evicted for that. */
+    private static final long MAX_TIMEOUT_WITHOUT_SPARE_NANOS = 2 * ReplicaWriter.STUCK_NANOS;
 
     private static final long CALM_NANOS = TimeUnit.SECONDS.toNanos(20);
 
@@ -45,7 +44,8 @@ public final class RollPolicy {
     private final int leastMembers;
 
     private final Random random;
-    private final Map<Integer, Long> lastStuckAt = new HashMap<>();
+    private final StuckBookies stuckLately = new StuckBookies();
+    private final StandbyChoice standby = new StandbyChoice();
     private final FullDisks fullDisks;
     private final RecentPeak slowness = new RecentPeak();
     private boolean hasLooked;
@@ -80,6 +80,11 @@ public final class RollPolicy {
         return fullDisks;
     }
 
+    /** That node's bookie has stored an entry of a ledger that the writer had left. */
+    void storedLate(int node) {
+        stuckLately.storedLate(node);
+    }
+
     void setLedgersInChain(int ledgers) {
         ledgersInChain = ledgers;
     }
@@ -108,10 +113,11 @@ public final class RollPolicy {
         if (!mayJoin(table)) {
             return Optional.empty();
         }
-        Set<Integer> stuck = noteStuck(current, ageNanos, now);
         List<Integer> ensemble = current.ledger().nodes();
-        Placement placement =
-                new Placement(table, node -> stuck.contains(node) ? Placement.Health.STUCK : healthOf(node, ensemble));
+        boolean hasSpare = ensemble.stream().map(table::member).allMatch(member -> member != null && member.live());
+        Set<Integer> stuck = noteStuck(table, current, hasSpare, ageNanos, now);
+        Placement placement = new Placement(
+                table, node -> stuck.contains(node) ? Placement.Health.STUCK : healthOf(node, ensemble, hasSpare));
         Optional<String> need = needToEnd(table, current, bytes, ageNanos, now);
         Member self = Objects.requireNonNull(table.member(writer.node()));
         int cost = placement.cost(ensemble, self);
@@ -122,7 +128,7 @@ public final class RollPolicy {
         if (need.isEmpty() && placement.cost(best, self) >= cost) {
             return Optional.empty();
         }
-        if (ensemble.stream().anyMatch(lastStuckAt::containsKey)) {
+        if (ensemble.stream().anyMatch(stuckLately::contains)) {
             troubledAt = now;
             timeoutNanos = Math.min(MAX_TIMEOUT_NANOS, 2 * timeoutNanos);
         }
@@ -143,11 +149,13 @@ public final class RollPolicy {
                 .thenComparing(member -> young && member.incarnation().joinedAt() < writer.joinedAt());
     }
 
-    private Placement.Health healthOf(int node, List<Integer> ensemble) {
+    /** Without a spare, a log that has fled to its writer's own disk can't be closed if that machine fails, so it goes back early. */
+    private Placement.Health healthOf(int node, List<Integer> ensemble, boolean hasSpare) {
         if (fullDisks.mayBeFull(node, ensemble)) {
             return Placement.Health.FULL;
         }
-        return lastStuckAt.containsKey(node) ? Placement.Health.STUCK_LATELY : Placement.Health.FINE;
+        boolean shunned = stuckLately.contains(node) && (hasSpare || !stuckLately.seemsToHaveRecovered(node));
+        return shunned ? Placement.Health.STUCK_LATELY : Placement.Health.FINE;
     }
 
     /** Only a commit brings new ids, and a calm cluster makes none. */
@@ -161,30 +169,39 @@ public final class RollPolicy {
                 && (table.version() > lastVersion || (table.version() == lastVersion && serial < Ledger.SERIALS));
     }
 
-    private Set<Integer> noteStuck(WriteQuorum current, long ageNanos, long now) {
-        lastStuckAt.values().removeIf(then -> now - then > SHUN_NANOS);
+    private Set<Integer> noteStuck(Table table, WriteQuorum current, boolean hasSpare, long ageNanos, long now) {
+        stuckLately.forgetOld(table, now);
         current.replicas().stream()
                 .mapToLong(replica -> replica.recentWaitNanos(now))
                 .filter(nanos -> nanos > 0)
                 .min()
                 .ifPresent(best -> slowness.note(best, now));
-        long patience =
-                Math.min(MAX_TIMEOUT_NANOS, Math.max(timeoutNanos, SLOWER_THAN_THE_REST * slowness.nanosAt(now)));
+        long timeout = hasSpare ? timeoutNanos : Math.min(timeoutNanos, MAX_TIMEOUT_WITHOUT_SPARE_NANOS);
+        long patience = Math.min(MAX_TIMEOUT_NANOS, Math.max(timeout, SLOWER_THAN_THE_REST * slowness.nanosAt(now)));
         boolean mindsHoles = ageNanos >= patience - ReplicaWriter.STUCK_NANOS;
         Set<Integer> stuck = new TreeSet<>();
         for (int place = 0; place < current.replicas().size(); place++) {
             ReplicaWriter replica = current.replicas().get(place);
-            int node = current.ledger().copies().get(place).node();
+            Copy copy = current.ledger().copies().get(place);
+            int node = copy.node();
+            Member member = table.member(node);
+            if (member == null || copy.predates(member)) {
+                continue;
+            }
             if (replica.stuckForNanos(now) >= patience) {
                 stuck.add(node);
+            }
+            if (!member.live()) {
+                // A ledger can name it on purpose, and its silence says nothing of how slow the cluster is.
+                continue;
             }
             if (replica.isStuck(now)) {
                 troubledAt = now;
             }
             if (stuck.contains(node) || (mindsHoles && replica.hasHole())) {
-                lastStuckAt.put(node, now);
+                stuckLately.stuck(member.incarnation(), now);
             } else {
-                lastStuckAt.remove(node);
+                stuckLately.inUse(node, now);
             }
         }
         if (now - troubledAt > CALM_NANOS) {
@@ -200,6 +217,10 @@ public final class RollPolicy {
             if (member != null && copy.predates(member)) {
                 return Optional.of("node " + copy.node() + " has rejoined");
             }
+        }
+        if (standby.wantsChange(table, current, now)) {
+            return Optional.of(
+                    current.ledger().hasStandby() ? "an evicted node's bookie works" : "a node has been evicted");
         }
         if (current.ledger().id() == damagedLedgerId) {
             return Optional.of("a bookie has lost entries, and only an ended ledger is repaired");
@@ -229,9 +250,7 @@ public final class RollPolicy {
             lastVersion = table.version();
             serial = 0;
         }
-        return Optional.of(new Roll(
-                Ledger.on(Ledger.id(lastVersion, writer.node(), serial++), ensemble)
-                        .onDisksOf(table),
-                reason));
+        Ledger next = Ledger.on(Ledger.id(lastVersion, writer.node(), serial++), ensemble);
+        return Optional.of(new Roll(standby.applyTo(next.onDisksOf(table), table), reason));
     }
 }

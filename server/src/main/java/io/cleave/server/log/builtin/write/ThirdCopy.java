@@ -49,7 +49,7 @@ final class ThirdCopy {
         int nearest = Collections.min(nodes, Comparator.comparingInt(node -> distance(table, writer, node)));
         others = new ArrayList<>(quorum.replicas());
         third = others.remove(nodes.indexOf(nearest));
-        allowed = nodes.size() == Ledger.COPIES && Placement.hasMachineForEachCopy(table);
+        allowed = quorum.ledger().countedNodes().size() == Ledger.COPIES && Placement.hasMachineForEachCopy(table);
         newestAtNanos = now;
     }
 

@@ -12,10 +12,16 @@ final class WriteQuorum {
     private final Ledger ledger;
     private final List<ReplicaWriter> replicas;
 
+    /** All but a standby. */
+    private final List<ReplicaWriter> counted;
+
     WriteQuorum(Ledger ledger, int windowBytes) {
         this.ledger = ledger;
         this.replicas = ledger.copies().stream()
                 .map(copy -> new ReplicaWriter(ledger.first(), windowBytes))
+                .toList();
+        counted = ledger.countedNodes().stream()
+                .map(node -> replicas.get(ledger.nodes().indexOf(node)))
                 .toList();
     }
 
@@ -37,6 +43,9 @@ final class WriteQuorum {
         int full = 0;
         int usable = 0;
         for (int place = 0; place < replicas.size(); place++) {
+            if (!counted.contains(replicas.get(place))) {
+                continue;
+            }
             if (isFull.test(nodeAt(place))) {
                 full++;
             } else if (!replicas.get(place).isStuck(now)) {
@@ -58,7 +67,7 @@ final class WriteQuorum {
     long durable() {
         long highest = ledger.first();
         long second = ledger.first();
-        for (ReplicaWriter replica : replicas) {
+        for (ReplicaWriter replica : counted) {
             second = Math.max(second, Math.min(highest, replica.confirmed()));
             highest = Math.max(highest, replica.confirmed());
         }
