@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * <ol>
  *   <li>Create the next ledger and join it to the chain, while still writing the old one.
  *   <li>Find the old one's end: wait for its last entries, or recover it if it has failed.
- *   <li>Write the next from there, and record the switch.
+ *   <li>Write the next from there, and record the switch. After a failure the record comes first.
  * </ol>
  *
  * <p>So a ledger always begins where BookKeeper says that the one before it ends, and whoever closes the log can work that
@@ -249,6 +249,27 @@ final class ChainWriter implements Logs.Writer {
         // Only a bookie that has forgotten what it stored can cause this. Going on would bury the loss in the log.
         Invariant.check(end >= durable, "BookKeeper's recovery of a ledger dropped entries that it had confirmed");
         LedgerAppender old = current;
+        if (old == null) {
+            begin(next, end, "the log is new");
+            return CompletableFuture.completedFuture(null);
+        }
+        old.close();
+        Throwable failure = old.failure();
+        if (failure == null) {
+            begin(next, end, "the ledger is big or old");
+        }
+        Ledger ended = old.ledger().endingAt(end, place -> end);
+        return record(chain -> chain.switchFrom(ended).checkpointed(replayFrom)).thenRun(() -> {
+            if (failure != null) {
+                // Until now, a closer that missed this recovery's result could have found another end.
+                begin(next, end, failure.toString());
+            }
+            // A recovery may find entries that were never confirmed. They count once the log is known to be still open.
+            reportDurable(end);
+        });
+    }
+
+    private void begin(Created next, long end, String reason) {
         lastLedgerId = next.ledger().id();
         current = new LedgerAppender(next.ledger().startingAt(end), next.handle(), next.note(), context);
         send();
@@ -257,14 +278,7 @@ final class ChainWriter implements Logs.Writer {
                 writer,
                 next.handle().getId(),
                 next.handle().getLedgerMetadata().getEnsembleAt(0),
-                old == null ? "the log is new" : old.failure() == null ? "the ledger is big or old" : old.failure());
-        if (old == null) {
-            return CompletableFuture.completedFuture(null);
-        }
-        old.close();
-        Ledger ended = old.ledger().endingAt(end, place -> end);
-        // A recovery may find entries that were never confirmed. They count once the log is known to be still open.
-        return record(chain -> chain.switchFrom(ended).checkpointed(replayFrom)).thenRun(() -> reportDurable(end));
+                reason);
     }
 
     /** Completes only if the chain is still being written after the change. */

@@ -31,12 +31,10 @@ final class ClientSettings {
         // Its setter writes the wrong key in BookKeeper 4.18.
         settings.setProperty("allocatorPoolingConcurrency", threads);
         settings.setUseV2WireProtocol(true);
-        // The client buffers every entry for a silent bookie until this runs out and the bookie is replaced.
+        // The client buffers every entry for a silent bookie until this runs out and the ledger is left.
         settings.setAddEntryTimeout(2);
         settings.setReadEntryTimeout(2);
         settings.setClientConnectTimeoutMillis(2_000);
-        // If all bookies are registered but none can be reached, it would otherwise swap them in a tight loop for ever.
-        settings.setMaxAllowedEnsembleChanges(16);
         // By default a silent bookie costs a read two seconds, and a recovery that much for each entry.
         settings.setFirstSpeculativeReadTimeout(100);
         settings.setMaxSpeculativeReadTimeout(400);
@@ -47,6 +45,9 @@ final class ClientSettings {
         settings.setThrottleValue(0);
         config.keys().ifPresent(keys -> requireTls(settings, keys));
         overrides(config).forEach((key, value) -> settings.setProperty((String) key, value));
+        // A failed bookie ends the ledger, so that the chain says where entries go. A stock ZooKeeper could hide a
+        // change of bookies from a closer.
+        settings.setMaxAllowedEnsembleChanges(0);
         // BookieConnections needs the statistics of each bookie.
         settings.setLimitStatsLogging(false);
         return settings;

@@ -13,8 +13,8 @@ import org.apache.bookkeeper.client.api.WriteHandle;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the tail of a log to one BookKeeper ledger, on the writer's thread. BookKeeper's client replaces failed bookies by
- * itself, so an error here means that the ledger takes no more entries. What it confirms is durable once the
+ * Sends the tail of a log to one BookKeeper ledger, on the writer's thread. A ledger keeps its bookies, so after an
+ * error at any of them it takes no more entries. What it confirms is durable once the
  * {@link WriterNote} covers it.
  */
 final class LedgerAppender {

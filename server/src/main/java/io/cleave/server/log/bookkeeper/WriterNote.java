@@ -6,13 +6,9 @@ import org.apache.bookkeeper.client.api.WriteHandle;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A writer's note of its bookies in the ledger's metadata, without which it counts nothing as durable. It is written again
- * after two events, and that succeeds only while the ledger is open:
- *
- * <ul>
- *   <li>BookKeeper's client has replaced a bookie. A failover must know whom to ask, whatever auto-recovery does later.
- *   <li>There is a new connection to one of them. It may have restarted from an older disk, and forgotten a fence.
- * </ul>
+ * A writer's note of its bookies in the ledger's metadata, without which it counts nothing as durable. It tells a failover
+ * whom to ask, whatever auto-recovery does later. It is written again after each new connection to one of them, which may have
+ * restarted from an older disk and forgotten a fence. That succeeds only while the ledger is open.
  */
 final class WriterNote {
     private record Bookies(LedgerEnd.Fragment fragment, long connections) {}
