@@ -197,7 +197,7 @@ final class GroupOrdering {
         Effect effect = sender.memberId().isEmpty() ? Effect.DESTROYS : Effect.OVERWRITES;
         GroupMember earlier = memberFor(sender);
         // An instance's record must outlast its member, or a late join would bring back one that has left.
-        // That costs only a rebalance, and a large group's joins overflow the record, so a mere doubt refuses nobody.
+        // That costs only a rebalance, and a large group's joins overflow the record, so a full one refuses nobody.
         LateRule ofInstance =
                 sender.memberId().isEmpty() && !sender.instanceId().isEmpty()
                         ? new LateRule(
@@ -209,7 +209,8 @@ final class GroupOrdering {
                         : null;
         if (earlier != null
                 ? ruleFor(earlier.id(), Tenure.NEVER).isLate(change, effect)
-                : ofInstance != null && ofInstance.wasRepeated(change)) {
+                : ofInstance != null
+                        && (ofInstance.wasRepeated(change) || ofInstance.mayFollow(tenure.unrecordedUntilNanos()))) {
             return false;
         }
         serve.run();

@@ -360,6 +360,19 @@ class LateGroupChangesTest {
         });
     }
 
+    @Test
+    void atTheFirstLevelAFailoverLetsNoHeldJoinBringBackAStaticMember() {
+        play(ClusterShape.plain().foundedAt(FormatLevel.FIRST), s -> {
+            StockConnection held = s.gateway(1, ONE);
+            StockConnection next = s.gateway(1, ONE);
+            ask(s, next, new GroupRequest.Leave(GROUP, List.of(joined(s, next))));
+            s.failOver(GROUPS_HASH);
+
+            assertThat(ask(s, held, join())).isEmpty();
+            assertThat(ask(s, s.gateway(1, ONE), join())).isPresent();
+        });
+    }
+
     private static Sender joined(StockScript s, StockConnection over) {
         GroupResponse.Joined joined = ask(s, over, join()).orElseThrow();
         Sender member = new Sender(joined.memberId(), INSTANCE.instanceId(), joined.generation());
