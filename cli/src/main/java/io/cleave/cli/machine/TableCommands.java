@@ -221,7 +221,8 @@ public final class TableCommands {
             Snapshot table = new NewEpoch(store)
                     .acceptLoss(
                             startedAtNanos,
-                            listed -> new RollCall(store).checkNoneIsSilent(listed, stopped.nodes, RollCall.PATIENCE));
+                            listed -> new RollCall(store).checkNoneIsSilent(listed, stopped.nodes, RollCall.PATIENCE),
+                            listed -> new RollCall(store).dismissAll(listed, stopped.nodes, RollCall.PATIENCE));
             return done(
                     "Cluster %s goes on from table version %d. Start its nodes and coordinators if they have exited."
                             .formatted(table.clusterId(), table.version()));

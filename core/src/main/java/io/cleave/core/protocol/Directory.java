@@ -9,6 +9,7 @@ import io.cleave.core.ordering.Asker;
 import io.cleave.core.ordering.OwnerClock;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.rollback.Acknowledged;
 import io.cleave.core.topic.TopicInfo;
 import java.util.List;
 
@@ -23,8 +24,15 @@ public sealed interface Directory extends Message {
 
     record Managed(long id, List<TopicResult> results) implements Directory {}
 
-    /** News of a client's change, which only nodes of commit 5ad369d send. They send it again until it is answered. */
-    record Told(long id) implements Directory {}
+    /**
+     * News of a client's change, which only nodes of commit 5ad369d send. They send it again until it is answered.
+     *
+     * @param editsOrDeletes whether it tells of a change to a topic's settings, or of a topic's end
+     */
+    record Told(long id, boolean editsOrDeletes) implements Directory {}
+
+    /** From a log's writer to the nodes that keep its note too. */
+    record LogNote(Acknowledged note) implements Directory {}
 
     /** @param liveNodes a hash of the incarnations that the answering node takes to be live */
     record Heard(long id, int node, long liveNodes) implements Directory {}

@@ -29,6 +29,15 @@ public final class SilentNodes {
 
     /** What to tell the operator, unless none is silent. */
     public static Optional<String> objection(List<Member> silent) {
+        return objection("nothing was changed", silent);
+    }
+
+    /** The same, for nodes that fell silent when the others were already being stopped. */
+    public static Optional<String> lateObjection(List<Member> silent) {
+        return objection("the store stays barred until this command is repeated", silent);
+    }
+
+    private static Optional<String> objection(String outcome, List<Member> silent) {
         if (silent.isEmpty()) {
             return Optional.empty();
         }
@@ -37,9 +46,9 @@ public final class SilentNodes {
                 .map(member ->
                         "node %d at %s".formatted(member.id(), member.info().peer()))
                 .collect(Collectors.joining(", "));
-        return Optional.of(("nothing was changed, because there is no sign of whether these run: %s. A node that is cut"
+        return Optional.of(("%s, because there is no sign of whether these run: %s. A node that is cut"
                         + " off goes on acknowledging appends, which would be lost. Stop them or switch their machines off, and"
                         + " say so with --stopped %s")
-                .formatted(named, ids));
+                .formatted(outcome, named, ids));
     }
 }

@@ -200,6 +200,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         context.peers().on(Directory.class, detours::receive);
         context.peers().on(Directory.class, lister::receive);
         context.peers().on(Directory.class, new FirstLevelNews(self.id(), context.peers(), tables)::receive);
+        context.tables().onChange(senders::tableChanged);
         context.tables().onChange(table -> controller.tableChanged(table, senders::controllerChanged));
     }
 

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -33,14 +34,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Remembers how far this node's logs were durable, also across a restart, and reports one that has been closed before
- * that. It works with either engine, on threads of its own, and appends never wait for it.
+ * that. It does the same for the nodes that send it their notes, whose own disks may be among those that go back. It works with either engine, on threads of its own, and appends never wait for it.
  */
 public final class WriterWitness implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WriterWitness.class);
     private static final Duration NOTE_EVERY = Duration.ofMillis(100);
     private static final Duration COMPARE_EVERY = Duration.ofSeconds(1);
 
-    /** Beyond so many logs that nobody has closed yet, the oldest is forgotten. */
+    /** Beyond so many logs of one node that nobody has closed yet, the oldest is forgotten. */
     private static final int MAX_LOGS = 16;
 
     private final StoreSession store;
@@ -48,6 +49,7 @@ public final class WriterWitness implements AutoCloseable {
     private final Supplier<Table> tables;
     private final AcknowledgedFile file;
     private final LossFolder losses;
+    private final NoteSender sender;
     private final Scheduler scheduler = Scheduler.SYSTEM;
     private final NavigableMap<Long, Acknowledged> unsettled = new ConcurrentSkipListMap<>();
     private volatile int reports;
@@ -58,7 +60,8 @@ public final class WriterWitness implements AutoCloseable {
     private Map<Long, Long> lastSeen = Map.of();
     private List<Acknowledged> saved = List.of();
 
-    public WriterWitness(Path dataDir, StoreSession store, Supplier<Table> tables) {
+    public WriterWitness(Path dataDir, StoreSession store, Supplier<Table> tables, NoteSender sender) {
+        this.sender = sender;
         this.store = store;
         this.tables = tables;
         chains = new ChainStore(store);
@@ -72,6 +75,11 @@ public final class WriterWitness implements AutoCloseable {
                 repeat("log-note", NOTE_EVERY, () -> note(scheduler.await(acknowledged.apply(lastSeen)))),
                 repeat("log-witness", COMPARE_EVERY, this::compare));
         return this;
+    }
+
+    /** Takes another writer's note. Any thread may call it. */
+    public void keep(Acknowledged note) {
+        unsettled.merge(note.logId(), note, (kept, other) -> other.entries() > kept.entries() ? other : kept);
     }
 
     /** How many of this node's reports of a loss stand, whichever witness made them. Any thread may ask. */
@@ -106,7 +114,7 @@ public final class WriterWitness implements AutoCloseable {
         }
         if (!loaded) {
             saved = file.read(table.clusterId());
-            saved.forEach(log -> unsettled.put(log.logId(), log));
+            saved.forEach(this::keep);
             loaded = true;
         }
         entriesByLog.forEach((logId, entries) -> {
@@ -118,10 +126,14 @@ public final class WriterWitness implements AutoCloseable {
             }
         });
         lastSeen = entriesByLog;
-        while (unsettled.size() > MAX_LOGS) {
-            unsettled.pollFirstEntry();
-        }
+        Map<Integer, Integer> logsByNode = new HashMap<>();
+        unsettled
+                .descendingKeySet()
+                .removeIf(logId -> logsByNode.merge(Incarnation.ofLog(logId).node(), 1, Integer::sum) > MAX_LOGS);
         List<Acknowledged> now = List.copyOf(unsettled.values());
+        if (table.formatLevel() >= FormatLevel.SIXTH) {
+            sender.sendIfDue(now, table);
+        }
         if (!now.equals(saved) && table.formatLevel() >= FormatLevel.SECOND) {
             file.write(table.clusterId(), now);
             saved = now;
@@ -132,7 +144,11 @@ public final class WriterWitness implements AutoCloseable {
         reports = losses.count();
         Table table = tables.get();
         for (Acknowledged log : unsettled.values()) {
-            if (!table.isLive(Incarnation.ofLog(log.logId())) && store.trust().isAtLeast(StoreTrust.Level.CHECKED)) {
+            if (log.tableEpoch() < table.tableEpoch() && !sender.isOwn(log)) {
+                // Only its writer's clock can tell whether the operator gave those entries up.
+                unsettled.remove(log.logId(), log);
+            } else if (!table.isLive(Incarnation.ofLog(log.logId()))
+                    && store.trust().isAtLeast(StoreTrust.Level.CHECKED)) {
                 compare(log, table);
             }
         }
@@ -152,7 +168,7 @@ public final class WriterWitness implements AutoCloseable {
             return;
         }
         String finding =
-                ("the log of %s ends after %d entries, but this node had acknowledged at least %d, the last at %s."
+                ("the log of %s ends after %d entries, but that node had acknowledged at least %d, the last at %s."
                                 + " Its topics may lack records up to that time, and give their offsets out again")
                         .formatted(
                                 Incarnation.ofLog(log.logId()), end, log.entries(), Instant.ofEpochMilli(log.atMs()));

@@ -31,6 +31,7 @@ import io.cleave.server.kafka.common.KafkaBatchFormat;
 import io.cleave.server.kafka.memory.AppendGate;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.log.NodeLogs;
+import io.cleave.server.log.NoteSender;
 import io.cleave.server.log.WriterWitness;
 import io.cleave.server.metrics.Metric;
 import io.cleave.server.metrics.Monitored;
@@ -100,7 +101,11 @@ public final class NodeRole implements Monitored, AutoCloseable {
         thread = new NodeThread(config.duration(Setting.LOG_LINGER), gate);
         background.allowCoreThreadTimeOut(true);
         logs = process.logEngine().forNode(process.store(), process.tables()::current, thread.loop());
-        witness = new WriterWitness(config.dataDir(), process.store(), process.tables()::current);
+        witness = new WriterWitness(
+                config.dataDir(),
+                process.store(),
+                process.tables()::current,
+                new NoteSender(info.id(), process.peers(), SystemClock.INSTANCE));
         front = new KafkaFront(process, thread, thread, thread, thread, gate, logs.logs());
         NodeEnvironment environment = new NodeEnvironment(
                 process.peers(),
@@ -173,6 +178,8 @@ public final class NodeRole implements Monitored, AutoCloseable {
         role.logs.start(process.peers(), process.tables());
         role.front.start();
         role.thread.start(role.node, role::afterTick);
+        process.store().trust().onDismissal(role::stopAcknowledging);
+        process.peers().on(Directory.LogNote.class, (from, sent) -> role.witness.keep(sent.note()));
         role.witness.start(role::acknowledged);
         if (!process.config().flag(Setting.SMALL) && Runtime.getRuntime().maxMemory() >= MIN_HEAP_FOR_WARMUP) {
             Thread warmup = new Thread(NodeRole::warmUp, "node-warmup");
@@ -267,6 +274,12 @@ public final class NodeRole implements Monitored, AutoCloseable {
                 node.receive(from, message);
             });
         }
+    }
+
+    private void stopAcknowledging() {
+        thread.stopNode();
+        // It may be in the middle of a turn.
+        CompletableFuture.runAsync(() -> {}, thread.loop()).join();
     }
 
     /** An idle node answers only now and then, which spares both threads most of their wake-ups. */

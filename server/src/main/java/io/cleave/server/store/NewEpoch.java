@@ -41,7 +41,7 @@ public final class NewEpoch {
 
     /** For a command that begins now, and asks after no node. */
     Snapshot acceptLoss() {
-        return acceptLoss(System.nanoTime(), table -> {});
+        return acceptLoss(System.nanoTime(), table -> {}, table -> {});
     }
 
     /**
@@ -49,8 +49,9 @@ public final class NewEpoch {
      *
      * @param startedAtNanos when the operator gave the command. It stops if another run has begun since
      * @param checkNodes throws if the table's nodes stand in the way. Nothing has been changed by then
+     * @param stopNodes returns once none of them acknowledges anything more. If it throws, the store stays barred
      */
-    public Snapshot acceptLoss(long startedAtNanos, Consumer<Snapshot> checkNodes) {
+    public Snapshot acceptLoss(long startedAtNanos, Consumer<Snapshot> checkNodes, Consumer<Snapshot> stopNodes) {
         Snapshot listed = load();
         StoreRecord seen = recordOf(listed.clusterId()).value();
         if (seen.isKnownAt(session.location()) && !seen.isRetired()) {
@@ -66,6 +67,7 @@ public final class NewEpoch {
         Claim.checkNoneTakenSince(session, Fence.ofRecord(session, found), startedAtNanos);
         Claim claim = bar(found, record, UNFINISHED);
         Snapshot before = load();
+        stopNodes.accept(before);
         new CarriedSettings(session).begin(claim, before);
         Snapshot next =
                 EpochChange.keepingEverything(EpochChange.after(before, record.newestMissing(), versionsSkipped));

@@ -19,13 +19,17 @@ import org.apache.zookeeper.data.Stat;
 
 /**
  * Finds out which nodes are connected to the store, and so would hear of a new epoch. The call and its answers are
- * ephemeral nodes, and a store that is barred takes them too. Every method blocks.
+ * ephemeral nodes, and a store that is barred takes them too. A node could be cut off just after its answer, so a second call
+ * follows, which it answers only once it has stopped acknowledging for good. Every method blocks.
  */
 public final class RollCall {
     /** A node whose store has been exchanged under it needs two leases to find that out. */
     public static final Duration PATIENCE = Duration.ofSeconds(20);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    /** Follows the cluster's id in the second call. An earlier version takes that for another cluster's, and stays silent. */
+    private static final String DISMISSAL = " stop";
 
     private final StoreSession session;
     private final Layout layout;
@@ -39,47 +43,66 @@ public final class RollCall {
 
     /** Throws {@link StoreException} unless each of the table's nodes answers, or is stopped, or is declared to be. */
     public void checkNoneIsSilent(Snapshot table, Set<Integer> declaredStopped, Duration patience) {
-        String answers = layout.answersTo(begin(table.clusterId()));
+        SilentNodes.objection(silentAfter(table.clusterId(), table, declaredStopped, patience))
+                .ifPresent(why -> {
+                    throw new StoreException(why);
+                });
+    }
+
+    /** As {@link #checkNoneIsSilent}, but each node stops before it answers. The store must be barred, or it would join again. */
+    public void dismissAll(Snapshot table, Set<Integer> declaredStopped, Duration patience) {
+        SilentNodes.lateObjection(silentAfter(table.clusterId() + DISMISSAL, table, declaredStopped, patience))
+                .ifPresent(why -> {
+                    throw new StoreException(why);
+                });
+    }
+
+    private List<Member> silentAfter(String call, Snapshot table, Set<Integer> declaredStopped, Duration patience) {
+        String answers = layout.answersTo(begin(call));
+        Set<Integer> accountedFor = new HashSet<>(declaredStopped);
         long deadline = System.nanoTime() + patience.toNanos();
         List<Member> silent;
         do {
             LockSupport.parkNanos(POLL_INTERVAL.toNanos());
-            silent = PortProbe.notStopped(SilentNodes.among(table, accountedFor(answers, declaredStopped)));
+            pathsBeginningWith(answers)
+                    .forEach(path -> accountedFor.add(Integer.valueOf(path.substring(answers.length()))));
+            silent = PortProbe.notStopped(SilentNodes.among(table, accountedFor));
         } while (!silent.isEmpty() && System.nanoTime() - deadline < 0);
         end();
-        SilentNodes.objection(silent).ifPresent(why -> {
-            throw new StoreException(why);
-        });
+        return silent;
     }
 
     /**
      * Answers the call that is under way, if there is one. The watcher hears of the next.
      *
      * @param clusterId empty for a node with a new disk
+     * @param stop returns once this process will acknowledge nothing more of the present epoch
      */
-    public void answer(int node, String clusterId, Watcher watcher) {
+    public void answer(int node, String clusterId, Runnable stop, Watcher watcher) {
         Stat call = session.call(client -> client.exists(layout.rollCall(), watcher));
-        if (call != null && (clusterId.isEmpty() || clusterId.equals(calledCluster()))) {
+        if (call == null) {
+            return;
+        }
+        String text = textOfCall();
+        boolean dismisses = text.equals(clusterId + DISMISSAL);
+        if (dismisses) {
+            stop.run();
+        }
+        if (dismisses || clusterId.isEmpty() || clusterId.equals(text)) {
             Fence.whileExists(session, layout.rollCall())
                     .attempt(List.of(ephemeral(layout.answersTo(call.getCzxid()) + node, "")));
         }
     }
 
     /** It takes the place of any other run's call, which may be paused. Returns the number that its answers bear. */
-    private long begin(String clusterId) {
+    private long begin(String text) {
         anyStore.attempt(List.of(Op.delete(layout.rollCall(), -1)));
-        anyStore.write(List.of(ephemeral(layout.rollCall(), clusterId)));
+        anyStore.write(List.of(ephemeral(layout.rollCall(), text)));
         Stat call = session.call(client -> client.exists(layout.rollCall(), false));
         if (call == null) {
             throw Fence.overtaken();
         }
         return call.getCzxid();
-    }
-
-    private Set<Integer> accountedFor(String answers, Set<Integer> declaredStopped) {
-        Set<Integer> nodes = new HashSet<>(declaredStopped);
-        pathsBeginningWith(answers).forEach(path -> nodes.add(Integer.valueOf(path.substring(answers.length()))));
-        return nodes;
     }
 
     /** The call goes first, so that no answer comes afterwards. */
@@ -97,7 +120,7 @@ public final class RollCall {
                 .toList();
     }
 
-    private String calledCluster() {
+    private String textOfCall() {
         return session.call(client -> {
             try {
                 return new String(client.getData(layout.rollCall(), false, null), UTF_8);

@@ -35,12 +35,23 @@ public final class StoreTrust {
     private boolean verified;
     private long round;
     private Runnable onDoubt = () -> {};
+    private volatile Runnable onDismissal = () -> {};
 
     /** Until this is called the store is believed, as a tool does. The listener hears of each new round. */
     public synchronized void requireChecks(Runnable listener) {
         verified = true;
         onDoubt = listener;
         doubt();
+    }
+
+    /** @param stop returns once this process will acknowledge nothing more */
+    public void onDismissal(Runnable stop) {
+        onDismissal = stop;
+    }
+
+    /** The epoch is about to end. It blocks. */
+    public void dismiss() {
+        onDismissal.run();
     }
 
     /** Begins a new round. A refusal stands until a check lifts it. */

@@ -2,6 +2,8 @@ package io.cleave.server.log;
 
 import static io.cleave.server.log.LogCluster.eventually;
 
+import io.cleave.common.SystemClock;
+import io.cleave.core.protocol.Directory;
 import io.cleave.core.rollback.Acknowledged;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
@@ -19,14 +21,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 
 /** Runs those who may notice that a log has ended too early, with a data folder of their own. */
 final class LossWitnesses {
     private final LogCluster cluster;
     private final Path folder;
+    private final int node;
+    private final List<Acknowledged> sent = new CopyOnWriteArrayList<>();
 
     LossWitnesses(LogCluster cluster, Path folder) throws IOException {
+        this(cluster, folder, 0);
+    }
+
+    LossWitnesses(LogCluster cluster, Path folder, int node) throws IOException {
+        this.node = node;
         this.cluster = cluster;
         this.folder = Files.createDirectories(folder.resolve("witness"));
     }
@@ -36,6 +46,15 @@ final class LossWitnesses {
         try (WriterWitness witness = writer(cluster.members.table())) {
             witness.start(known -> CompletableFuture.completedFuture(Map.of(log.id, log.durable)));
             eventually().until(() -> noted().stream().anyMatch(note -> note.entries() == log.durable));
+        }
+    }
+
+    /** This node's process takes the notes that a writer has sent, and ends. */
+    void keepsNotesOf(LossWitnesses writer) {
+        try (WriterWitness witness = writer(cluster.members.table())) {
+            writer.sent.forEach(witness::keep);
+            witness.start(known -> CompletableFuture.completedFuture(Map.of()));
+            eventually().until(() -> !noted().isEmpty());
         }
     }
 
@@ -77,8 +96,13 @@ final class LossWitnesses {
                 0,
                 "",
                 "",
-                List.of(new Change.RaiseFormatLevel(FormatLevel.SECOND))));
-        return new WriterWitness(folder, cluster.session, () -> raised);
+                List.of(new Change.RaiseFormatLevel(FormatLevel.SIXTH))));
+        return new WriterWitness(
+                folder,
+                cluster.session,
+                () -> raised,
+                new NoteSender(
+                        node, (to, message) -> sent.add(((Directory.LogNote) message).note()), SystemClock.INSTANCE));
     }
 
     /** A line that is being written reads as none, so a missing note is read again. */

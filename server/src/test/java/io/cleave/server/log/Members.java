@@ -70,7 +70,7 @@ public final class Members {
         return join(new NodeInfo(node, machine, bookie, bookie, bookie).inZone(table.zoneOf(node)));
     }
 
-    private Incarnation join(NodeInfo info) {
+    public Incarnation join(NodeInfo info) {
         Incarnation incarnation = new Incarnation(info.id(), version + 1);
         put(new Member(info, 0, incarnation, true, false));
         return incarnation;

@@ -55,6 +55,20 @@ class TwoBadDisksTest {
     }
 
     @Test
+    void anotherNodeReportsItIfTheWritersNoteHasGoneBackToo(@TempDir Path elsewhere) throws Exception {
+        LossWitnesses keeper = new LossWitnesses(cluster, elsewhere, 2);
+        keeper.keepsNotesOf(witnesses);
+        cluster.restartFrom(0, first);
+        cluster.restartFrom(1, second);
+
+        assertThat(close()).isEqualTo(10);
+        assertThat(keeper.writerReports(log))
+                .singleElement()
+                .asString()
+                .contains("ends after 10 entries", "at least 20");
+    }
+
+    @Test
     void aTrueDiskThatIsMountedTooLateReportsItToo() throws Exception {
         Path newest = cluster.snapshot(1);
         cluster.restartFrom(0, first);

@@ -228,10 +228,11 @@ class NewEpochTest {
     @Test
     void aCommandThatWakesOnlyAfterASecondRunBeginsNoFurtherEpoch() {
         long longAgo = System.nanoTime() - Duration.ofHours(1).toNanos();
-        long version =
-                new NewEpoch(tool, SKIPPED).acceptLoss(longAgo, table -> {}).version();
+        long version = new NewEpoch(tool, SKIPPED)
+                .acceptLoss(longAgo, table -> {}, table -> {})
+                .version();
 
-        assertThatThrownBy(() -> new NewEpoch(tool, SKIPPED).acceptLoss(longAgo, table -> {}))
+        assertThatThrownBy(() -> new NewEpoch(tool, SKIPPED).acceptLoss(longAgo, table -> {}, table -> {}))
                 .hasMessageContaining("its result stands");
 
         assertThat(stored().version()).isEqualTo(version);

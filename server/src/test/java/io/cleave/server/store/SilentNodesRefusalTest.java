@@ -22,11 +22,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -97,6 +99,46 @@ class SilentNodesRefusalTest {
     }
 
     @Test
+    void aNodeThatIsCutOffJustAfterItsAnswerKeepsTheEpochFromBeginning() throws IOException {
+        admit(1, listening());
+        StoreVerifier node = startNode(1, CLUSTER);
+        RollCall calls = new RollCall(tool);
+
+        assertThatThrownBy(() -> new NewEpoch(tool, 10)
+                        .acceptLoss(
+                                System.nanoTime(),
+                                listed -> {
+                                    calls.checkNoneIsSilent(listed, Set.of(), PATIENTLY);
+                                    node.close();
+                                },
+                                listed -> calls.dismissAll(listed, Set.of(), BRIEFLY)))
+                .hasMessageContaining("stays barred")
+                .hasMessageEndingWith("--stopped 1");
+        assertThat(table().tableEpoch()).isZero();
+
+        assertThat(acceptLoss(Set.of(1), BRIEFLY).tableEpoch()).isOne();
+    }
+
+    @Test
+    void aNodeAnswersItsDismissalOnlyOnceItHasStopped() throws IOException {
+        admit(1, listening());
+        RollCall atNode = new RollCall(keep(store.connect()));
+        List<List<String>> answersWhenStopping = new ArrayList<>();
+        CompletableFuture<Void> dismissed =
+                CompletableFuture.runAsync(() -> new RollCall(tool).dismissAll(table(), Set.of(), PATIENTLY));
+
+        await().until(() -> {
+            atNode.answer(1, CLUSTER, () -> answersWhenStopping.add(tool.children(tool.root())), event -> {});
+            return !answersWhenStopping.isEmpty();
+        });
+
+        dismissed.join();
+        assertThat(answersWhenStopping.get(0))
+                .filteredOn(name -> name.startsWith("roll"))
+                .hasSize(1);
+    }
+
+    @Test
     void aRestoreThatGivesRecordsUpWaitsForTheSameWord() throws IOException {
         admit(1, unreachable());
         Backup backup = Backup.take(tool);
@@ -127,7 +169,9 @@ class SilentNodesRefusalTest {
     private Snapshot acceptLoss(Set<Integer> stopped, Duration patience) {
         return new NewEpoch(tool, 10)
                 .acceptLoss(
-                        System.nanoTime(), listed -> new RollCall(tool).checkNoneIsSilent(listed, stopped, patience));
+                        System.nanoTime(),
+                        listed -> new RollCall(tool).checkNoneIsSilent(listed, stopped, patience),
+                        listed -> new RollCall(tool).dismissAll(listed, stopped, patience));
     }
 
     private Snapshot table() {

@@ -15,6 +15,9 @@ final class GatewayClient {
 
     final long id;
 
+    /** A gateway of commit 5ad369d doesn't. */
+    boolean hasNamedItsGateway;
+
     private final long greetedAtNanos;
     private long beganByNanos = Long.MAX_VALUE;
     private long beganAfterNanos = Long.MAX_VALUE;
@@ -38,6 +41,7 @@ final class GatewayClient {
         if (tag == Tags.CLIENT_BACKLOG && data.remaining() == Long.BYTES) {
             backlogNanos = bounded(data.getLong());
         } else if (tag == Tags.CLIENT_GATEWAY && data.remaining() == 2 * Long.BYTES) {
+            hasNamedItsGateway = true;
             gateway = data.getLong();
             beganAtGateway = data.getLong();
         } else if (tag == Tags.CLIENT_AGE_WHEN_GREETED && data.remaining() == Long.BYTES) {

@@ -155,6 +155,7 @@ public final class Sender {
         private final Attempt attempt;
         private final long namedRing;
         private final boolean takesTurns;
+        private final boolean isThroughOldGateway = gatewayClient != null && !gatewayClient.hasNamedItsGateway;
 
         Claim(Api api, Attempt attempt, long namedRing, boolean takesTurns) {
             this.api = api;
@@ -174,7 +175,15 @@ public final class Sender {
         }
 
         @Override
+        public @Nullable String upgradeHold() {
+            return isThroughOldGateway ? UpgradeHold.OLD_GATEWAY : all.hold.reason();
+        }
+
+        @Override
         public @Nullable String actUnlessLate(Runnable act) {
+            if (api.changesTopics() && all.hold.mayBeFromTheMix(attempt)) {
+                return Senders.FROM_THE_MIX;
+            }
             // The owner compares a named ring with the range's epoch, which is exact.
             boolean ownerChecksRing = namedRing > 0 && api.ordering() == Ordering.CLAIM_AND_RING;
             return all.actUnlessVoid(Sender.this, takesTurns, ownerChecksRing ? Long.MAX_VALUE : namedRing, act);

@@ -2,16 +2,21 @@ package io.cleave.server.kafka.order;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multimap;
+import io.cleave.core.table.Table;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** The connections of one run of a node or a gateway, and the two things here that make their changes void. Thread-safe. */
+/** The connections of one run of a node or a gateway, and the things here that make their changes void. Thread-safe. */
 public final class Senders {
     private static final String EVICTED =
             "this node has been evicted since the connection began, so its change may be an old one";
     private static final String REPLACED = "its gateway has since opened another connection for the same client";
 
+    static final String FROM_THE_MIX =
+            "nodes of commit 5ad369d have run since the connection began, so its change may be an old one";
+
+    final UpgradeHold hold = new UpgradeHold();
     final long server = ThreadLocalRandom.current().nextLong();
     final IdleAdmins admins = new IdleAdmins();
 
@@ -34,6 +39,12 @@ public final class Senders {
             ringAtEviction = ringVersion;
         }
         admins.retireAll();
+    }
+
+    public void tableChanged(Table table) {
+        if (hold.tableChanged(table, System.nanoTime())) {
+            admins.retireAll();
+        }
     }
 
     /** Deletions are now refused on every open connection. */

@@ -19,4 +19,9 @@ public interface ChangeClaim {
      */
     @Nullable
     String actUnlessLate(Runnable act);
+
+    /** Why nothing may be deleted or edited just now, or null. */
+    default @Nullable String upgradeHold() {
+        return null;
+    }
 }

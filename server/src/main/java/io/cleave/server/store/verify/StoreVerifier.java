@@ -72,6 +72,7 @@ public final class StoreVerifier implements AutoCloseable {
     private long checkedConnection;
     private boolean confirmed;
     private boolean hasUsedStore;
+    private boolean isDismissed;
     private final IntervalLimiter explanations = new IntervalLimiter(EXPLAIN_EVERY);
     private long connectedAtNanos = System.nanoTime();
 
@@ -184,10 +185,14 @@ public final class StoreVerifier implements AutoCloseable {
     /** All that this process has in memory, of the table and of the logs, may belong to the history that was given up. */
     private void restartIfEpochEnded(long tableEpoch) throws InterruptedException {
         if (table.version() > 0 && tableEpoch > table.tableEpoch()) {
-            markFile.awaitSaved(LOOK_AGAIN);
-            throw new IllegalStateException(
-                    "an operator has begun a new epoch of the table. Start this process again, and it will join that");
+            restartForNewEpoch();
         }
+    }
+
+    private void restartForNewEpoch() throws InterruptedException {
+        markFile.awaitSaved(LOOK_AGAIN);
+        throw new IllegalStateException(
+                "an operator has begun a new epoch of the table. Start this process again, and it will join that");
     }
 
     private void checkSoon() {
@@ -252,15 +257,28 @@ public final class StoreVerifier implements AutoCloseable {
         forgetOlderMarks(round);
     }
 
-    private void answerRollCall(String cluster) {
+    private void answerRollCall(String cluster) throws InterruptedException {
         long connection = session.connections();
         if (node != Incarnation.NONE.node() && watchedForCalls.getAndSet(connection) != connection) {
             try {
-                new RollCall(session).answer(node, cluster, onRollCall);
+                new RollCall(session).answer(node, cluster, this::dismiss, onRollCall);
             } catch (StoreException e) {
                 watchedForCalls.set(NO_CONNECTION);
-                throw e;
+                if (!isDismissed) {
+                    throw e;
+                }
             }
+        }
+        if (isDismissed) {
+            restartForNewEpoch();
+        }
+    }
+
+    /** A process without a table serves nothing, and gets none from a barred store. */
+    private void dismiss() {
+        if (table.version() > 0) {
+            isDismissed = true;
+            trust.dismiss();
         }
     }
 

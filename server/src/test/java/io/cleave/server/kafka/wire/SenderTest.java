@@ -5,17 +5,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cleave.common.Tags;
 import io.cleave.core.ordering.Attempt;
 import io.cleave.core.ordering.ClientConnection;
+import io.cleave.core.protocol.Directory;
+import io.cleave.core.protocol.Message;
+import io.cleave.core.ring.Address;
+import io.cleave.core.table.FormatLevel;
+import io.cleave.core.table.NodeInfo;
+import io.cleave.core.table.Table;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
+import io.cleave.server.kafka.order.FirstLevelNews;
 import io.cleave.server.kafka.order.Sender;
 import io.cleave.server.kafka.order.Senders;
+import io.cleave.server.log.Members;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -30,6 +40,7 @@ import org.junit.jupiter.api.Test;
 /** What a node tells an owner of a change's sender, and which changes it refuses by itself. */
 class SenderTest {
     private static final long MINUTE = 60_000_000_000L;
+    private static final Address OLD_NODE = new Address("127.0.0.1", 2);
     private static final ApiMessage EDIT = new IncrementalAlterConfigsRequestData();
     private static final ApiMessage COMMIT = new OffsetCommitRequestData().setGroupId("g");
 
@@ -97,6 +108,47 @@ class SenderTest {
                 .isTrue();
     }
 
+    @Test
+    void nodesOfTheFirstReleaseHoldEditsAndTheirEndVoidsOlderConnections() {
+        Table mixed = withNodeOfLevel(FormatLevel.FIRST);
+        node.tableChanged(mixed);
+        Link during = new Link(node, "one");
+        assertThat(during.holdOn(EDIT)).contains("node 1 still runs");
+        assertThat(during.isServed(new CreateTopicsRequestData())).isTrue();
+
+        node.tableChanged(withNodeOfLevel(FormatLevel.FOURTH));
+        assertThat(List.of(during.isServed(EDIT), during.isServed(new CreateTopicsRequestData())))
+                .containsOnly(false);
+        assertThat(during.isServed(COMMIT)).isTrue();
+        Link after = new Link(node, "one");
+        assertThat(after.holdOn(EDIT)).isNull();
+        assertThat(after.isServed(EDIT)).isTrue();
+    }
+
+    @Test
+    void soDoesAGatewayOfTheFirstRelease() {
+        Link link = new Link(node, "cleave").actingFor(7, 1);
+        assertThat(link.holdOn(EDIT)).contains("gateway still runs");
+        link.greet(tag(Tags.CLIENT_GATEWAY, 8, 9));
+        assertThat(link.holdOn(EDIT)).isNull();
+    }
+
+    @Test
+    void anOldNodeGetsNoConsentToAnEditOrADeletion() {
+        List<Message> answers = new ArrayList<>();
+        var news = new FirstLevelNews(0, (to, answer) -> answers.add(answer), () -> withNodeOfLevel(FormatLevel.FIRST));
+        news.receive(OLD_NODE, new Directory.Told(1, true));
+        assertThat(answers).isEmpty();
+        news.receive(OLD_NODE, new Directory.Told(2, false));
+        assertThat(answers).hasSize(1);
+    }
+
+    private static Table withNodeOfLevel(int level) {
+        Members members = Members.on("a");
+        members.join(new NodeInfo(1, "b", OLD_NODE, OLD_NODE, OLD_NODE, level, ""));
+        return members.table();
+    }
+
     private static RawTaggedField tag(int tag, long... values) {
         ByteBuffer bytes = ByteBuffer.allocate(values.length * Long.BYTES);
         Arrays.stream(values).forEach(bytes::putLong);
@@ -133,6 +185,12 @@ class SenderTest {
         Attempt attemptOf(ApiMessage change) {
             send(change);
             return last().lateness().attempt();
+        }
+
+        @Nullable
+        String holdOn(ApiMessage change) {
+            send(change);
+            return last().lateness().upgradeHold();
         }
 
         boolean isServed(ApiMessage change) {
