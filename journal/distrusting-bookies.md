@@ -53,7 +53,7 @@ An entry with a bad checksum counts as "unknown". A read error that might pass c
   bookie that kept running would then be enough to rule an entry out, which is safe. We didn't build it, for two reasons. A node
   that is evicted because only the coordinator can't hear it still has a working bookie, which today lets the others survive a
   second loss and then wouldn't. And where the three machines also run the store, as in the deploying guide, the restarted
-  store member waits for the missing one anyway.
+  store member waits for the missing one anyway. [Standby copies](standby-copies.md) have since ended this wait for the logs.
 - Two bad disks in one open ledger can lose its newest entries. If one was rolled back, nothing can tell. Two empty ones have
   since been made to wait: see [identity](identity.md).
 - A machine rolled back together with its memory, so that the process never restarts, is not covered.

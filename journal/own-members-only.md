@@ -64,4 +64,4 @@ None of the scripted cases from independent testing starts a stock server. Only 
 Say that a closer's write of "in recovery" stays on one server only, and that the writer's change of bookies gets the same version on the others. A closer that reads at the first server fences the old bookies, and its final write passes, because only the version is compared.
 The writer can meanwhile have entries confirmed by the new bookie and an old one that the fence didn't reach. That takes a failed bookie, a failover and the false write together, so it is narrower than the hole in a chain was.
 
-Cleave can't refuse that store, since it belongs to a BookKeeper cluster that others may share. The remedy is to keep BookKeeper's metadata in Cleave's own members, as the lab does, and the guarantees state the limit.
+Cleave can't refuse that store, since it belongs to a BookKeeper cluster that others may share. The hole was later run, and [closed by giving each ledger one set of bookies](bugs/stock-zookeeper-hides-new-bookies.md).

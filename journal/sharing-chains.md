@@ -32,6 +32,7 @@ first table with nothing to bury since it last took anything over, and believes 
 
 **The check of the store takes the 32 writers that wrote to the disk last** (`RecentLedgers`), and the three ledgers with the newest table versions. It lists the logs once. A store's history is one sequence, so a store that lacks a ledger lacks all that joined later.
 The marks rest on the same argument, with three ledgers. The new check misses what the old one found only if repair has since brought ledgers of 32 other writers, in later files, and the marks lack the ledger too. That ledger's other two disks must miss it as well.
+This part [was undone](bugs/older-store-passes-weaker-checks.md) for that reason.
 
 ## What else was considered (argued, not built)
 

@@ -159,3 +159,5 @@ Since 196869a3 the quorum doesn't wait for such a node, because it may be switch
 
 Making the quorum count drained nodes again would satisfy the old test, but with two of five drained and switched off, one dead machine would then stop the cluster.
 So the tests now leave drained nodes out in the same cases, and the rollback test waits until most nodes have evidence by both counts. All seven scenarios passed 4,000 seeds after that.
+
+That was the wrong choice, and [it was undone](bugs/older-store-passes-weaker-checks.md). A drained node that is switched off while the cluster runs is buried within seconds, and isn't counted either way.

@@ -45,7 +45,7 @@ An operator dismisses a report by deleting it, as other rare decisions are made 
 
 The first plan refused only while silent nodes spanned two machines, since a writer needs two bookies. But on BookKeeper it needs no other node, a small cluster has two copies on one machine, and the older table may not list the second node. So one is enough.
 
-A node can still be cut off between its answer and the new epoch. Closing that gap would mean stopping every node before the command knows whether it will go on. The writer's report covers it.
+A node could at first be cut off between its answer and the new epoch. [A second call, which stops it,](bugs/cut-off-nodes-outlive-their-epoch.md) has closed that gap.
 
 ## Reading files back
 

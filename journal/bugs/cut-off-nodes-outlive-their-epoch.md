@@ -22,3 +22,8 @@ store is merely away, when appends are promised to go on. A lease would trust a 
 **How it was fixed.** The writer can't be stopped, but the command can. `cleave table accept-loss` and `restore --accept-loss` now refuse until each node answers through the store, is seen to be stopped, or is declared stopped with `--stopped`.
 A writer that was passed over all the same reports what it acknowledged once it is back. [The design](../witnesses-of-a-loss.md) says what is left, and the guarantees state that as a limit.
 `SilentNodesRefusalTest` has the refusals, `GivenUpWriterTest` the report, and `CutOffNodesIT` both with real processes.
+
+**The gap after the answer.** A review noted that a node could be cut off just after it had answered. So `table accept-loss` now bars the store and calls a second time. A node answers that call only once its thread has stopped for good, and then exits.
+The first call still changes nothing, so a refusal there costs no node. A refusal at the second leaves the cluster stopped until the command is repeated. `SilentNodesRefusalTest.aNodeThatIsCutOff…` and `aNodeAnswersItsDismissal…` show both halves.
+
+A node that is wrongly declared stopped, or whose firewall rejects connections, can't be told from a stopped one: the command receives the same bytes. Trusting no refused connection would only have every operator declare every node.

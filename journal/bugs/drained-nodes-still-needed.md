@@ -11,6 +11,6 @@ one of them.
 
 **The cost.** Fewer nodes vouch for a restarted store while drained ones are switched off.
 
-**The test.** `WitnessQuorumTest.drainedNodesAreNotWaitedFor`.
+**The test.** `WitnessQuorumTest.drainedNodesCount…`. That cost let an older store pass, so [the fix was narrowed](older-store-passes-weaker-checks.md).
 
 **What was run.** The tester's script passes, with and without its control.

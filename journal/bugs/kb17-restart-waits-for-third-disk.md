@@ -14,3 +14,5 @@ first. A ledger that leaves out an evicted bookie would be safe, but costs [what
 **The test.** `BadDiskTest.twoCleanlyRestartedBookies…` is expected to fail. `closingWaitsWhileOnlyARolledBack…` beside it shows the case in which the wait saves records.
 
 **How it was settled.** It is now [a stated limit](../../docs/concepts/guarantees.md#the-limits-of-the-fault-model). It is the loud price of surviving an old disk. The test now asserts the wait, and that the log is closed whole once the third bookie is back.
+
+**What was mended later.** The wait now takes a third disk whose node the table still had as live. Once that node is evicted, logs make it [a standby](../standby-copies.md), and `SecondRestartIT` asserts that the cluster serves without it.

@@ -19,3 +19,8 @@ never had an entry. Together with a lagging bookie that ends the log, if the one
 it, but then no log could be closed after a machine is lost.
 
 **How it was settled.** It is now [a stated limit](../../docs/concepts/guarantees.md#the-limits-of-the-fault-model). The argument above shows that the loss can't be prevented, and that the closer can't know of it. It doesn't show that nobody knows: the writer does, and so does a true disk that comes back. Both now report it, as [the witnesses](../witnesses-of-a-loss.md) describes. `UndetectableLossTest` became `TwoBadDisksTest`, which asserts the early end and the reports.
+
+**When the writer's own disk is one of the two.** That loss was still silent. From format level 6 on, a writer sends its note to two nodes on two other machines, which save it and compare it as it does (`NoteKeepers`). Any two machines that go back then leave a witness.
+The lease holder alone wouldn't do, since its machine may be one of the two, and the store would get a synced write from every node each second.
+It costs a busy node up to eight small messages a second, and one loss can make three reports. If only two machines are running, no third can know, and neither can it of the last fraction of a second.
+`TwoBadDisksTest.anotherNodeReportsIt…` and `NoteSenderTest` show it.

@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: During an upgrade from commit 5ad369d, while some nodes or gateways still run that commit, a stock client's change that the network has held up can act although its client has repeated it, and a held commit can reach a topic that was created again. That can hide records or make a group skip some. So until all are upgraded, delete no records or topics, and change no topic's settings. After that, and until the format level is 2, each failover has one change refused on each older connection, which can be a consumer's commit through a gateway. The refused change does nothing. A static member's held join can then also bring it back after it has left, until its session ends. Raise the level soon.
+Known issue: While some nodes still run commit 5ad369d, a gateway client's commit or deletion of records that the network has held up can act at an old node, if its group or partition has moved there from an upgraded one since the client repeated it. That can hide records or make a group skip some. After that, and until the format level is 2, each failover has one change refused on each older connection, which can be a consumer's commit through a gateway. The refused change does nothing. Raise the level soon.
 
 **Found by** independent testing of [the record at the owner](../ordering-at-the-owner.md), which caused it.
 
@@ -13,6 +13,12 @@ and that after a failover at level 1 a static member's repeated join brought it 
 
 **Fix.** A planned move between new nodes passes the records on, in a field of the hand-over that isn't stored.
 
-**Why the rest is open.** Closing the first half means running both designs side by side, with the broadcast that the new one is there to end. And an heir has only the log, which may hold nothing new at level 1.
+While an old node is live, new nodes refuse deletions of records and topics, and edits of settings (`UpgradeHold`). They do the same for an old gateway. An old node makes a change only once every node has answered its news,
+so new nodes leave news of edits and of topics' deletions unanswered. When the mix ends, older connections can change no topic. At level 1 an heir also doubts a static member's join over an older connection.
 
-**Tests.** `StockSimulationTest.norDoesItAtTheFirstFormatLevel` and `LateGroupChangesTest` show that level 1 only refuses. No test of the build mixes the versions with held requests.
+**Cost.** Those changes wait for the end of the upgrade. At an old node, a change that finds its topic missing times out too.
+
+**Why the rest is open.** An old node's news of a deletion of records is a hash, like that of a creation, so holding one would hold both. It tells nobody of a commit before it stores it. So an old owner can't be held for these,
+and it doesn't know what a new owner saw before it. It does refuse a direct connection from before a move. Closing the gap for gateways means running the old design's broadcast on every new node.
+
+**Tests.** `SenderTest` has the hold, and `LateGroupChangesTest` and `StockSimulationTest.norDoesItAtTheFirstFormatLevel` have level 1. The open part lies in the old build's code, which no test of this build runs.
