@@ -16,4 +16,4 @@ Refusing a stock ZooKeeper would have ended the engine for everybody who shares 
 
 **What is left.** Auto-recovery still records its copies in that metadata, and a stock server with an old disk can forget whole ledgers.
 
-**Test.** `BookKeeperLogsTest.aCloserThatMisses…`.
+**Test.** `HiddenMetadataTest`.

@@ -9,7 +9,6 @@ import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
 import io.cleave.core.ring.PartitionRef;
-import io.cleave.core.rollback.Acknowledged;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.TopicInfo;
@@ -74,9 +73,9 @@ final class DirectoryMapper {
         } else if (directory instanceof Directory.Uptime uptime) {
             proto.getUptimeBuilder().setAskerLog(uptime.askerLog()).setNanos(uptime.nanos());
         } else if (directory instanceof Directory.Told told) {
-            proto.setTold(toProto(told));
+            proto.setTold(NoticeMapper.toProto(told));
         } else if (directory instanceof Directory.LogNote sent) {
-            proto.setLogNote(toProto(sent.note()));
+            proto.setLogNote(NoticeMapper.toProto(sent.note()));
         } else if (directory instanceof Directory.Heard heard) {
             proto.getHeardBuilder().setId(heard.id()).setNode(heard.node()).setLiveNodes(heard.liveNodes());
         } else if (directory instanceof Directory.PassedHeartbeat passed) {
@@ -156,8 +155,8 @@ final class DirectoryMapper {
             case UPTIME ->
                 new Directory.Uptime(
                         proto.getUptime().getAskerLog(), proto.getUptime().getNanos());
-            case TOLD -> fromProto(proto.getTold());
-            case LOG_NOTE -> new Directory.LogNote(fromProto(proto.getLogNote()));
+            case TOLD -> NoticeMapper.fromProto(proto.getTold());
+            case LOG_NOTE -> new Directory.LogNote(NoticeMapper.fromProto(proto.getLogNote()));
             case HEARD ->
                 new Directory.Heard(
                         proto.getHeard().getId(),
@@ -476,30 +475,5 @@ final class DirectoryMapper {
 
     private static Directory.NotListed fromProto(DirectoryProto.NotListed proto) {
         return new Directory.NotListed(proto.getId(), proto.getFirst());
-    }
-
-    private static DirectoryProto.Told toProto(Directory.Told told) {
-        DirectoryProto.Told.Builder proto = DirectoryProto.Told.newBuilder().setId(told.id());
-        return (told.editsOrDeletes() ? proto.setDeleted(DirectoryProto.Deleted.getDefaultInstance()) : proto).build();
-    }
-
-    private static Directory.Told fromProto(DirectoryProto.Told proto) {
-        return new Directory.Told(
-                proto.getId(), proto.hasDeleted() || proto.getEdited().getSettingsCount() > 0);
-    }
-
-    private static DirectoryProto.LogNote toProto(Acknowledged note) {
-        return DirectoryProto.LogNote.newBuilder()
-                .setLogId(note.logId())
-                .setEntries(note.entries())
-                .setTableEpoch(note.tableEpoch())
-                .setAtMs(note.atMs())
-                .setTableVersion(note.tableVersion())
-                .build();
-    }
-
-    private static Acknowledged fromProto(DirectoryProto.LogNote proto) {
-        return new Acknowledged(
-                proto.getLogId(), proto.getEntries(), proto.getTableEpoch(), proto.getAtMs(), proto.getTableVersion());
     }
 }

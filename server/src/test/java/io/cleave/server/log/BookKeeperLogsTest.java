@@ -15,14 +15,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Phaser;
 import org.apache.bookkeeper.client.BookKeeperAdmin;
-import org.apache.bookkeeper.client.LedgerMetadataBuilder;
-import org.apache.bookkeeper.client.api.LedgerMetadata;
-import org.apache.bookkeeper.meta.LedgerManager;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.junit.jupiter.api.Test;
@@ -73,41 +69,6 @@ class BookKeeperLogsTest {
                 cluster.stop(bookie);
             }
             assertThat(cluster.newLogs().close(log.save(10).id).join()).isEqualTo(20);
-        }
-    }
-
-    /**
-     * A stock ZooKeeper server can keep a closer's uncommitted write in the place of the writer's committed ones. The next closer
-     * then reads the metadata as if the writer had never changed it.
-     */
-    @Test
-    void aCloserThatMissesTheWritersChangesToTheMetadataLosesNothing() throws Exception {
-        try (StockCluster cluster = new StockCluster(folder, 6)) {
-            WrittenLog log = write(cluster, cluster.newLogs()).save(10);
-            long ledger = cluster.base.lastLedger(log).externalId();
-            LedgerManager ledgers = cluster.outsider.getLedgerManager();
-            LedgerMetadata unchanged = ledgers.readLedgerMetadata(ledger).join().getValue();
-            List<Integer> first = cluster.bookiesOf(log);
-            for (int bookie : first) {
-                cluster.stop(bookie);
-                eventually().until(() -> !cluster.bookiesOf(log.save(1)).contains(bookie));
-            }
-            log.save(10);
-            for (int bookie : first) {
-                cluster.start(bookie);
-            }
-
-            LedgerMetadata shown =
-                    LedgerMetadataBuilder.from(unchanged).withInRecoveryState().build();
-            eventually()
-                    .ignoreExceptions()
-                    .untilAsserted(() -> ledgers.writeLedgerMetadata(
-                                    ledger,
-                                    shown,
-                                    ledgers.readLedgerMetadata(ledger).join().getVersion())
-                            .join());
-
-            checkNothingLost(cluster, log);
         }
     }
 

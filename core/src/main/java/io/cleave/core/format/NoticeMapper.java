@@ -1,0 +1,35 @@
+package io.cleave.core.format;
+
+import io.cleave.core.proto.DirectoryProto;
+import io.cleave.core.protocol.Directory;
+import io.cleave.core.rollback.Acknowledged;
+
+/** What one node tells others unasked, to and from {@code directory.proto}. */
+final class NoticeMapper {
+    private NoticeMapper() {}
+
+    static DirectoryProto.Told toProto(Directory.Told told) {
+        DirectoryProto.Told.Builder proto = DirectoryProto.Told.newBuilder().setId(told.id());
+        return (told.editsOrDeletes() ? proto.setDeleted(DirectoryProto.Deleted.getDefaultInstance()) : proto).build();
+    }
+
+    static Directory.Told fromProto(DirectoryProto.Told proto) {
+        return new Directory.Told(
+                proto.getId(), proto.hasDeleted() || proto.getEdited().getSettingsCount() > 0);
+    }
+
+    static DirectoryProto.LogNote toProto(Acknowledged note) {
+        return DirectoryProto.LogNote.newBuilder()
+                .setLogId(note.logId())
+                .setEntries(note.entries())
+                .setTableEpoch(note.tableEpoch())
+                .setAtMs(note.atMs())
+                .setTableVersion(note.tableVersion())
+                .build();
+    }
+
+    static Acknowledged fromProto(DirectoryProto.LogNote proto) {
+        return new Acknowledged(
+                proto.getLogId(), proto.getEntries(), proto.getTableEpoch(), proto.getAtMs(), proto.getTableVersion());
+    }
+}
