@@ -2,6 +2,7 @@ package io.cleave.server;
 
 import io.cleave.core.access.Token;
 import io.cleave.core.protocol.Control;
+import io.cleave.core.protocol.ExpiryTrouble;
 import io.cleave.core.protocol.TurnedAway;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.Table;
@@ -167,7 +168,7 @@ public final class ServerMain {
                     process,
                     asNode.map(NodeRole::logWriteLatencies),
                     () -> asNode.filter(NodeRole::diskHangs).isPresent(),
-                    () -> asNode.filter(NodeRole::expiryFails).isPresent(),
+                    () -> asNode.map(NodeRole::expiryTrouble).orElse(ExpiryTrouble.NONE),
                     () -> asNode.map(NodeRole::lossReports).orElse(0),
                     () -> asNode.map(NodeRole::turnedAway).orElse(TurnedAway.NOBODY),
                     () -> asNode.map(NodeRole::feedTrouble).orElse(""));

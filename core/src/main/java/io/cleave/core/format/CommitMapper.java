@@ -71,6 +71,8 @@ final class CommitMapper {
             proto.setReleaseRound(release.number());
         } else if (change instanceof Change.ReclaimEarly early) {
             proto.setReclaimEarlyMs(early.ageMs());
+        } else if (change instanceof Change.NoteKeptRecords note) {
+            proto.setNoteKeptRecords(note.had());
         } else if (change instanceof Change.PutFamily put) {
             proto.setPutFamily(TableMapper.toProto(put.family()));
         } else if (change instanceof Change.DropFamily drop) {
@@ -104,6 +106,7 @@ final class CommitMapper {
             case BEGIN_ROUND -> RoundsMapper.fromProto(proto.getBeginRound());
             case RELEASE_ROUND -> new Change.ReleaseRound(proto.getReleaseRound());
             case RECLAIM_EARLY_MS -> new Change.ReclaimEarly(proto.getReclaimEarlyMs());
+            case NOTE_KEPT_RECORDS -> new Change.NoteKeptRecords(proto.getNoteKeptRecords());
             case PUT_FAMILY -> new Change.PutFamily(TableMapper.fromProto(proto.getPutFamily()));
             case DROP_FAMILY -> new Change.DropFamily(proto.getDropFamily());
             case PUT_TOKEN -> new Change.PutToken(TokenMapper.fromProto(proto.getPutToken()));

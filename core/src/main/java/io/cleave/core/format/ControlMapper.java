@@ -7,6 +7,7 @@ import io.cleave.core.metrics.LatencyHistogram;
 import io.cleave.core.metrics.PartitionLatency;
 import io.cleave.core.proto.ControlProto;
 import io.cleave.core.protocol.Control;
+import io.cleave.core.protocol.ExpiryTrouble;
 import io.cleave.core.protocol.TurnedAway;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.topic.TopicMemory;
@@ -26,7 +27,10 @@ final class ControlMapper {
         } else if (control instanceof Control.Leaving leaving) {
             proto.setLeaving(toProto(leaving));
         } else if (control instanceof Control.Shed shed) {
-            proto.setShed(ControlProto.Shed.newBuilder().setTaker(shed.taker()).setLackingBytes(shed.lackingBytes()));
+            proto.setShed(ControlProto.Shed.newBuilder()
+                    .setTaker(shed.taker())
+                    .setLackingBytes(shed.lackingBytes())
+                    .setRoomBytes(shed.roomBytes()));
         } else if (control instanceof Control.NothingToShed spent) {
             proto.setNothingToShed(ControlProto.NothingToShed.newBuilder()
                     .setGiver(spent.giver())
@@ -87,7 +91,10 @@ final class ControlMapper {
                         TableMapper.fromProto(proto.getInZone().getFrom()),
                         proto.getInZone().getZone());
             case SHED ->
-                new Control.Shed(proto.getShed().getTaker(), proto.getShed().getLackingBytes());
+                new Control.Shed(
+                        proto.getShed().getTaker(),
+                        proto.getShed().getLackingBytes(),
+                        proto.getShed().getRoomBytes());
             case NOTHING_TO_SHED ->
                 new Control.NothingToShed(
                         proto.getNothingToShed().getGiver(),
@@ -121,7 +128,8 @@ final class ControlMapper {
                 .addAllUnreachableNodes(symptoms.unreachableNodes())
                 .setSlowWriteMs(symptoms.slowWriteMs())
                 .setDiskHangs(symptoms.diskHangs())
-                .setExpiryFails(symptoms.expiryFails())
+                .setExpiryFails(symptoms.expiry().fails())
+                .setSizeLimitAwaitsBackup(symptoms.expiry().awaitsBackup())
                 .setRefusesLists(symptoms.turnedAway().lists())
                 .setRefusesConnections(symptoms.turnedAway().connections())
                 .setLossReports(symptoms.lossReports())
@@ -135,7 +143,7 @@ final class ControlMapper {
                 List.copyOf(proto.getUnreachableNodesList()),
                 proto.getSlowWriteMs(),
                 proto.getDiskHangs(),
-                proto.getExpiryFails(),
+                new ExpiryTrouble(proto.getExpiryFails(), proto.getSizeLimitAwaitsBackup()),
                 proto.getLossReports(),
                 new TurnedAway(proto.getRefusesLists(), proto.getRefusesConnections()),
                 proto.getFeedTrouble());

@@ -26,6 +26,7 @@ final class RoundsMapper {
                 .setSuspended(rounds.suspended())
                 .setAllowanceBytes(rounds.allowanceBytes())
                 .setEarlyAgeMs(rounds.earlyAgeMs())
+                .setHadKeptRecords(rounds.hadKeptRecords())
                 .build();
     }
 
@@ -37,7 +38,8 @@ final class RoundsMapper {
                 cutOf(proto.getReleasedList()),
                 proto.getSuspended(),
                 proto.getAllowanceBytes(),
-                proto.getEarlyAgeMs());
+                proto.getEarlyAgeMs(),
+                proto.getHadKeptRecords());
     }
 
     static CommitProto.BeginRound toProto(Change.BeginRound begin) {

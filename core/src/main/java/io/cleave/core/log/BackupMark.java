@@ -11,7 +11,12 @@ import java.util.List;
 public record BackupMark(long tableVersion, long takenAtMs, List<Replayed> replays) {
     public static final BackupMark NONE = new BackupMark(0, 0);
 
-    public record Replayed(long logId, long fromEntry) {}
+    /** @param lastLedgerId of the last ledger of that log that the backup knows, or 0 if an earlier version left the mark */
+    public record Replayed(long logId, long fromEntry, long lastLedgerId) {
+        public Replayed(long logId, long fromEntry) {
+            this(logId, fromEntry, 0);
+        }
+    }
 
     public BackupMark(long tableVersion, long takenAtMs) {
         this(tableVersion, takenAtMs, List.of());

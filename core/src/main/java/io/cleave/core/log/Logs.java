@@ -22,11 +22,11 @@ public interface Logs extends LogReader, LogEnds {
     }
 
     /**
-     * For the next moments, moves old copies from this process's disk to that node's. It doesn't block.
+     * For the next moments, moves old copies from this process's disk to the taker's. It doesn't block.
      *
      * @return false if it has lately found none that can move
      */
-    default boolean shed(int taker, long lackingBytes) {
+    default boolean shed(int taker, long lackingBytes, long roomBytes) {
         return false;
     }
 

@@ -229,7 +229,7 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         } else if (message instanceof Control.RetentionPoll poll && current != null) {
             current.pledger.receive(from, poll);
         } else if (message instanceof Control.Shed order) {
-            if (!environment.logs().shed(order.taker(), order.lackingBytes())) {
+            if (!environment.logs().shed(order.taker(), order.lackingBytes(), order.roomBytes())) {
                 environment.network().send(from, new Control.NothingToShed(info.id(), order.taker()));
             }
         } else if (message instanceof Control.Suspected warning && current != null) {

@@ -146,8 +146,9 @@ public sealed interface Control extends Message {
      * fence, since the chains decide each move.
      *
      * @param lackingBytes how much the taker is to get from everybody, which sets the pace
+     * @param roomBytes the most that may move for the sake of one file, or 0 from a version that doesn't say
      */
-    record Shed(int taker, long lackingBytes) implements Control {
+    record Shed(int taker, long lackingBytes, long roomBytes) implements Control {
         public static final long REPEATED_EVERY_MS = 1000;
     }
 
@@ -183,7 +184,6 @@ public sealed interface Control extends Message {
      * @param unreachableNodes live nodes whose machines the sender can't connect to
      * @param slowWriteMs how long the writes to its log take, if that is far too long, and otherwise 0
      * @param diskHangs whether a write to its own disk has gone unanswered for seconds
-     * @param expiryFails whether its passes over old records keep failing
      * @param lossReports how many of its reports that acknowledged records are gone stand
      * @param feedTrouble what holds a feed up there, in words, or nothing
      */
@@ -192,12 +192,13 @@ public sealed interface Control extends Message {
             List<Integer> unreachableNodes,
             long slowWriteMs,
             boolean diskHangs,
-            boolean expiryFails,
+            ExpiryTrouble expiry,
             int lossReports,
             TurnedAway turnedAway,
             String feedTrouble)
             implements Control {
-        public static final Symptoms NONE = new Symptoms(false, List.of(), 0, false, false, 0, TurnedAway.NOBODY, "");
+        public static final Symptoms NONE =
+                new Symptoms(false, List.of(), 0, false, ExpiryTrouble.NONE, 0, TurnedAway.NOBODY, "");
     }
 
     /** Repeated by an owner in a cluster whose expiry goes in rounds, or should. It stays true however late it arrives. */

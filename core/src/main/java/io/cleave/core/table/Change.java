@@ -57,6 +57,9 @@ public sealed interface Change {
     /** Sets {@link Rounds#earlyAgeMs}. */
     record ReclaimEarly(long ageMs) implements Change {}
 
+    /** Sets {@link Rounds#hadKeptRecords}. Only from {@link FormatLevel#SIXTH} on. */
+    record NoteKeptRecords(boolean had) implements Change {}
+
     /** Declares a family, or replaces the one with its prefix. Only from {@link FormatLevel#SECOND} on. */
     record PutFamily(Family family) implements Change {}
 

@@ -155,6 +155,9 @@ final class TableEditor {
             rounds = rounds.finished(release.number());
         } else if (change instanceof Change.ReclaimEarly early) {
             rounds = rounds.withEarlyAge(early.ageMs()).voidedAt(commit.version());
+        } else if (change instanceof Change.NoteKeptRecords note) {
+            Invariant.check(formatLevel >= FormatLevel.SIXTH, "the note of kept records needs format level 6");
+            rounds = rounds.noting(note.had());
         } else if (change instanceof Change.PutFamily put) {
             putFamily(put.family());
         } else if (change instanceof Change.DropFamily drop) {

@@ -32,6 +32,7 @@ class RoundsTest {
     private ScriptedCluster stage = gated(3);
     private long keptBytes = 1;
     private long fleetingBytes;
+    private long wishedBelow = OLD_ENTRIES;
     private boolean forSize;
     private boolean lacksRoom;
     private String heldBy = "";
@@ -151,6 +152,69 @@ class RoundsTest {
         sweep(0, 1, 2);
         stage.run(400);
         assertThat(droppable()).isEqualTo(OLD_ENTRIES);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aBackupFromBeforeTheLastKeptTopicWasDeletedHoldsOneRoundBack(boolean holderChanges) {
+        if (holderChanges) {
+            stage.commit(new Change.RaiseFormatLevel(FormatLevel.SIXTH), stage.table.ringVersion());
+            stage.replaceCoordinator();
+        }
+        Sweep keeps = new Sweep(rounds().number(), List.of(), false, "", false, 1, 0, true);
+        stage.receive(new Control.Swept(stage.member(0).incarnation(), 0, keeps, ExpiryWish.NONE));
+        stage.run(GRAIN_MS);
+        takeBackup();
+        keptBytes = 0;
+        if (holderChanges) {
+            stage.replaceCoordinator();
+        }
+
+        beginRound();
+        sweep(0, 1, 2);
+        stage.run(2 * AGE_MS);
+        assertThat(droppable()).isZero();
+        assertThat(stage.overview().expiry().holdUps())
+                .singleElement()
+                .asString()
+                .contains("newest backup");
+
+        takeBackup();
+        stage.runUntil(() -> droppable() == OLD_ENTRIES);
+        // That backup has no kept records, so the next round needs no other.
+        wishedBelow = 2 * OLD_ENTRIES;
+        beginRound();
+        sweep(0, 1, 2);
+        stage.run(400);
+        assertThat(droppable()).isEqualTo(wishedBelow);
+    }
+
+    @Test
+    void theWaitForARegularBackupIsAProblemOnlyOnceThatIsOverdueOrDisksFill() {
+        stage.ask(new OperatorRequest.SetRetention(100 * AGE_MS, GIB, true, "ada"));
+        forSize = true;
+        takeBackup();
+        beginRound();
+        sweep(0, 1, 2);
+        stage.run(60_000);
+        takeBackup();
+        stage.runUntil(() -> droppable() == OLD_ENTRIES);
+
+        wishedBelow = 2 * OLD_ENTRIES;
+        beginRound();
+        sweep(0, 1, 2);
+        stage.run(60_000);
+        assertThat(stage.overview().expiry().waitedMs()).isGreaterThan(50_000);
+        assertThat(stage.overview().expiry().holdUps()).isEmpty();
+
+        Control.Storage roomy = stage.nodes.get(0).storage;
+        fillTheDisks();
+        assertThat(stage.overview().expiry().holdUps()).hasSize(1);
+        stage.nodes.forEach(node -> node.storage = roomy);
+        stage.run(1000);
+        assertThat(stage.overview().expiry().holdUps()).isEmpty();
+        stage.run(30_000);
+        assertThat(stage.overview().expiry().holdUps()).hasSize(1);
     }
 
     @Test
@@ -297,7 +361,7 @@ class RoundsTest {
     }
 
     private void report(int node, long round, List<HashRange> ranges) {
-        LogCut old = LogCut.below(Map.of(logOf(node), OLD_ENTRIES));
+        LogCut old = LogCut.below(Map.of(logOf(node), wishedBelow));
         stage.receive(new Control.Swept(
                 stage.member(node).incarnation(),
                 0,

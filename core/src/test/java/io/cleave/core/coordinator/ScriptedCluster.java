@@ -25,6 +25,7 @@ import io.cleave.core.protocol.Control.PartitionLoad;
 import io.cleave.core.protocol.Control.Slice;
 import io.cleave.core.protocol.Control.Survey;
 import io.cleave.core.protocol.Control.Surveyed;
+import io.cleave.core.protocol.ExpiryTrouble;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.protocol.TurnedAway;
 import io.cleave.core.ring.Address;
@@ -345,7 +346,8 @@ final class ScriptedCluster implements Clock {
     private void speak(Actor node) {
         if (node.cutFromStore) {
             coordinator.receive(
-                    node.info.peer(), new Control.Symptoms(true, List.of(), 0, false, false, 0, TurnedAway.NOBODY, ""));
+                    node.info.peer(),
+                    new Control.Symptoms(true, List.of(), 0, false, ExpiryTrouble.NONE, 0, TurnedAway.NOBODY, ""));
         }
         Member member = table.member(node.info.id());
         if (member == null || member.run() != node.run) {

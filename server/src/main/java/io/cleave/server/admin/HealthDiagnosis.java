@@ -130,8 +130,14 @@ final class HealthDiagnosis {
                 problems);
         name(
                 "node",
-                reporting(symptoms, each -> each.expiryFails() && !each.cutFromStore()),
+                reporting(symptoms, each -> each.expiry().fails() && !each.cutFromStore()),
                 "nothing expires for now, so disks may fill; its log says why",
+                problems);
+        name(
+                "node",
+                reporting(symptoms, each -> each.expiry().awaitsBackup()),
+                "its disk is over the size limit and may fill, because the newest backup needs its oldest entries; take another"
+                        + " with 'cleave table backup', or give it up with 'cleave table forget-backup'",
                 problems);
         name(
                 "node",

@@ -2,6 +2,7 @@ package io.cleave.server.health;
 
 import io.cleave.core.metrics.LatencyTotal;
 import io.cleave.core.protocol.Control.Symptoms;
+import io.cleave.core.protocol.ExpiryTrouble;
 import io.cleave.core.protocol.TurnedAway;
 import io.cleave.core.table.Table;
 import io.cleave.server.context.ProcessContext;
@@ -23,7 +24,7 @@ public final class SymptomReporter {
     private final ProcessContext process;
     private final Optional<LatencyTotal> logWrites;
     private final BooleanSupplier diskHangs;
-    private final BooleanSupplier expiryFails;
+    private final Supplier<ExpiryTrouble> expiryTrouble;
     private final IntSupplier lossReports;
     private final Supplier<TurnedAway> turnedAway;
     private final Supplier<String> feedTrouble;
@@ -37,12 +38,12 @@ public final class SymptomReporter {
             ProcessContext process,
             Optional<LatencyTotal> logWrites,
             BooleanSupplier diskHangs,
-            BooleanSupplier expiryFails,
+            Supplier<ExpiryTrouble> expiryTrouble,
             IntSupplier lossReports,
             Supplier<TurnedAway> turnedAway,
             Supplier<String> feedTrouble) {
         this.diskHangs = diskHangs;
-        this.expiryFails = expiryFails;
+        this.expiryTrouble = expiryTrouble;
         this.lossReports = lossReports;
         this.turnedAway = turnedAway;
         this.feedTrouble = feedTrouble;
@@ -56,7 +57,7 @@ public final class SymptomReporter {
             ProcessContext process,
             Optional<LatencyTotal> logWrites,
             BooleanSupplier diskHangs,
-            BooleanSupplier expiryFails,
+            Supplier<ExpiryTrouble> expiryTrouble,
             IntSupplier lossReports,
             Supplier<TurnedAway> turnedAway,
             Supplier<String> feedTrouble) {
@@ -67,7 +68,7 @@ public final class SymptomReporter {
                                         process,
                                         logWrites,
                                         diskHangs,
-                                        expiryFails,
+                                        expiryTrouble,
                                         lossReports,
                                         turnedAway,
                                         feedTrouble)::check);
@@ -89,7 +90,7 @@ public final class SymptomReporter {
                 unreachable,
                 slowWrites.slowWriteMs(),
                 diskHangs.getAsBoolean(),
-                expiryFails.getAsBoolean(),
+                expiryTrouble.get(),
                 lossReports.getAsInt(),
                 turnedAway.get(),
                 feedTrouble.get());

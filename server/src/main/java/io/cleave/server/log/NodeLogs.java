@@ -1,6 +1,7 @@
 package io.cleave.server.log;
 
 import io.cleave.core.log.Logs;
+import io.cleave.core.protocol.ExpiryTrouble;
 import io.cleave.core.table.Incarnation;
 import io.cleave.server.metrics.Samples;
 import io.cleave.server.peer.Peers;
@@ -24,8 +25,8 @@ public interface NodeLogs extends AutoCloseable {
         return false;
     }
 
-    /** Whether this node's passes over old records keep failing. Any thread may call it. */
-    boolean expiryFails();
+    /** Any thread may call it. */
+    ExpiryTrouble expiryTrouble();
 
     /** Adds the metrics that only this engine has, such as those of a disk. Any thread may call it. */
     default void collect(Samples samples) {}

@@ -12,6 +12,7 @@ import io.cleave.core.node.warmup.JitWarmup;
 import io.cleave.core.protocol.Carried;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Directory;
+import io.cleave.core.protocol.ExpiryTrouble;
 import io.cleave.core.protocol.Fed;
 import io.cleave.core.protocol.Handover;
 import io.cleave.core.protocol.Message;
@@ -210,8 +211,8 @@ public final class NodeRole implements Monitored, AutoCloseable {
         return logs.diskHangs();
     }
 
-    public boolean expiryFails() {
-        return logs.expiryFails();
+    public ExpiryTrouble expiryTrouble() {
+        return logs.expiryTrouble();
     }
 
     public int lossReports() {

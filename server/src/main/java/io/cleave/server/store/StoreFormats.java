@@ -10,6 +10,7 @@ import io.cleave.core.format.UnknownCaseException;
 import io.cleave.core.log.BackupMark;
 import io.cleave.core.proto.StoreProto;
 import io.cleave.core.proto.TableProto;
+import java.util.stream.IntStream;
 
 /** The store's own bookkeeping, and backups, to and from {@code store.proto}. */
 public final class StoreFormats {
@@ -37,12 +38,18 @@ public final class StoreFormats {
                                     .setBelow(replay.fromEntry())
                                     .build())
                             .toList())
+                    .addAllLastLedgerIds(mark.replays().stream()
+                            .map(BackupMark.Replayed::lastLedgerId)
+                            .toList())
                     .build(),
             proto -> new BackupMark(
                     proto.getTableVersion(),
                     proto.getTakenAtMs(),
-                    proto.getReplaysList().stream()
-                            .map(front -> new BackupMark.Replayed(front.getLogId(), front.getBelow()))
+                    IntStream.range(0, proto.getReplaysCount())
+                            .mapToObj(i -> new BackupMark.Replayed(
+                                    proto.getReplays(i).getLogId(),
+                                    proto.getReplays(i).getBelow(),
+                                    i < proto.getLastLedgerIdsCount() ? proto.getLastLedgerIds(i) : 0))
                             .toList()));
 
     private StoreFormats() {}

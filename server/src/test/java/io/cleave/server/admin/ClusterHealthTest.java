@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cleave.core.coordinator.state.FormatSupport;
 import io.cleave.core.coordinator.state.Overview;
 import io.cleave.core.protocol.Control;
+import io.cleave.core.protocol.ExpiryTrouble;
 import io.cleave.core.protocol.TurnedAway;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
@@ -27,7 +28,8 @@ class ClusterHealthTest {
 
     @Test
     void aNodeThatReportsALossIsNamed() {
-        Control.Symptoms witness = new Control.Symptoms(false, List.of(), 0, false, false, 1, TurnedAway.NOBODY, "");
+        Control.Symptoms witness =
+                new Control.Symptoms(false, List.of(), 0, false, ExpiryTrouble.NONE, 1, TurnedAway.NOBODY, "");
 
         assertThat(HealthDiagnosis.ofSymptoms(new ClusterSymptoms(Map.of(2, witness), List.of(), List.of(), 0)))
                 .singleElement()
@@ -37,7 +39,8 @@ class ClusterHealthTest {
 
     @Test
     void aNodeWhoseRecordsDoNotExpireIsNamed() {
-        Control.Symptoms failing = new Control.Symptoms(false, List.of(), 0, false, true, 0, TurnedAway.NOBODY, "");
+        Control.Symptoms failing = new Control.Symptoms(
+                false, List.of(), 0, false, new ExpiryTrouble(true, false), 0, TurnedAway.NOBODY, "");
 
         assertThat(HealthDiagnosis.ofSymptoms(new ClusterSymptoms(Map.of(2, failing), List.of(), List.of(), 0)))
                 .singleElement()

@@ -2,7 +2,9 @@ package io.cleave.server.log;
 
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.table.Change;
 import io.cleave.core.table.Child;
+import io.cleave.core.table.Commit;
 import io.cleave.core.table.EngineKind;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.FormerRanges;
@@ -103,7 +105,7 @@ public final class Members {
                 0,
                 PastOrders.NONE,
                 FormerRanges.NONE,
-                Rounds.UNGATED));
+                was.rounds()));
     }
 
     public Members replaceDisk(int node, long disk) {
@@ -219,5 +221,12 @@ public final class Members {
                 FormerRanges.NONE,
                 Rounds.UNGATED));
         return this;
+    }
+
+    /** The present table with the gate turned on. */
+    public Table gated() {
+        Table table = table();
+        List<Change> gate = List.of(new Change.RaiseFormatLevel(FormatLevel.newest()), new Change.GateExpiry());
+        return table.apply(new Commit(table.version() + 1, table.ringVersion(), 1, 0, 0, "", "", gate));
     }
 }

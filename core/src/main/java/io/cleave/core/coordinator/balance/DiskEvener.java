@@ -46,6 +46,11 @@ public final class DiskEvener {
             return usage.recordBytes() - shareBytes;
         }
 
+        /** The other half is for the appends that come meanwhile. */
+        long roomBytes() {
+            return Math.max(1, (usage.freeBytes() - usage.reserveBytes()) / 2);
+        }
+
         boolean isBelow(double part) {
             return usage.recordBytes() < part * shareBytes;
         }
@@ -118,7 +123,7 @@ public final class DiskEvener {
                     pairs.put(taker.node().id(), giver.node().id());
                     network.send(
                             giver.node().info().peer(),
-                            new Control.Shed(taker.node().id(), -taker.excessBytes()));
+                            new Control.Shed(taker.node().id(), -taker.excessBytes(), taker.roomBytes()));
                 });
             }
         }

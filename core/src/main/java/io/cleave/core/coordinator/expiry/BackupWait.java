@@ -30,6 +30,12 @@ final class BackupWait {
     /** As the store had it at some time after the round's sweep. */
     private @Nullable BackupMark newest;
 
+    private BackupMark lastSeen = BackupMark.NONE;
+    private long lastSeenSince;
+
+    /** Between the last two backups that it has seen, or 0. It only decides what the status says, so their dates will do. */
+    private long intervalMs;
+
     BackupWait(TermClock time, LogEnds logs, Executor thread) {
         this.time = time;
         this.logs = logs;
@@ -57,6 +63,12 @@ final class BackupWait {
         return newest.tableVersion() >= sweptBy;
     }
 
+    /** Whether backups come regularly, at least once in a grain, and the next isn't overdue. */
+    boolean isNextExpected(Table table) {
+        return intervalMs <= table.logRetention().grain().toMillis()
+                && time.since(lastSeenSince) < intervalMs + intervalMs / 2;
+    }
+
     /** Why the wait isn't over, for an operator. */
     String cause() {
         return newest == null
@@ -74,6 +86,20 @@ final class BackupWait {
             return;
         }
         askedAt = time.now();
-        var unused = logs.newestBackup().thenAcceptAsync(mark -> newest = round == sweptRound ? mark : newest, thread);
+        var unused = logs.newestBackup()
+                .thenAcceptAsync(
+                        mark -> {
+                            newest = round == sweptRound ? mark : newest;
+                            notePace(mark);
+                        },
+                        thread);
+    }
+
+    private void notePace(BackupMark mark) {
+        if (!mark.equals(lastSeen)) {
+            intervalMs = lastSeen.equals(BackupMark.NONE) ? 0 : Math.max(0, mark.takenAtMs() - lastSeen.takenAtMs());
+            lastSeen = mark;
+            lastSeenSince = time.now();
+        }
     }
 }

@@ -38,6 +38,7 @@ public final class RoundRunner {
     private final RoundPlanner planner;
     private final EarlyReclaim early;
     private final BackupWait backups;
+    private final KeptRecordsNote keptNote = new KeptRecordsNote();
     private boolean gateWanted;
     private boolean awaitsBackup;
     private long lookedAt;
@@ -59,6 +60,7 @@ public final class RoundRunner {
         if (table.formatLevel() >= FormatLevel.THIRD) {
             gateWanted |= report.sweep().wantsGate();
             swept.heard(report, table);
+            keptNote.heard(report.sweep(), table);
             reports.heard(report, table);
             reports.noteFailure(report, time.now());
         }
@@ -76,13 +78,17 @@ public final class RoundRunner {
             if (sampled && draft.isEmpty() && contentAt == time.now() && !awaitsBackup) {
                 early.adjust(draft, table);
             }
+            if (draft.isEmpty()) {
+                keptNote.storeIfNew(draft, table);
+            }
         }
     }
 
     public Overview.Expiry overview(Table table) {
         List<String> holdUps = new ArrayList<>();
         long waitedMs = table.rounds().isOpen() ? time.since(contentAt) : 0;
-        if (waitedMs >= WORRYING_HOLD_MS) {
+        boolean isRoutine = awaitsBackup && backups.isNextExpected(table) && !planner.anyDiskIsFilling();
+        if (waitedMs >= WORRYING_HOLD_MS && !isRoutine) {
             (awaitsBackup ? List.of(backups.cause()) : causesOfWait(table, waitedMs))
                     .stream()
                             .limit(Overview.WAITS_NAMED)
@@ -123,6 +129,7 @@ public final class RoundRunner {
     /** For a round that has been swept. */
     private void releaseIfDue(CommitDraft draft, Table table) {
         boolean hasOldCopies = swept.hasKeptRecords(table)
+                || keptNote.stands(table)
                 || table.retention().keepsEveryTopic(table.rounds().earlyAgeMs());
         // Until a grain has passed, snapshots of the store and earlier backups can still be restored with their
         // records.
@@ -137,6 +144,7 @@ public final class RoundRunner {
         if (isDue) {
             draft.add(new Change.ReleaseRound(table.rounds().number()));
             draft.because("round " + table.rounds().number() + " of expiry is released");
+            keptNote.roundIsReleased(draft, table);
         }
     }
 

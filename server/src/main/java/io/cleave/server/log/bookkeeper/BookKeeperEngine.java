@@ -1,6 +1,7 @@
 package io.cleave.server.log.bookkeeper;
 
 import io.cleave.core.log.Logs;
+import io.cleave.core.protocol.ExpiryTrouble;
 import io.cleave.core.table.Table;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Role;
@@ -96,8 +97,8 @@ public final class BookKeeperEngine implements LogEngine {
         }
 
         @Override
-        public boolean expiryFails() {
-            return logs.expiryFails();
+        public ExpiryTrouble expiryTrouble() {
+            return logs.expiryTrouble();
         }
 
         @Override

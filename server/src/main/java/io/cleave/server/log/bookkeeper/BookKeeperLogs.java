@@ -5,6 +5,7 @@ import io.cleave.core.log.DiskUsage;
 import io.cleave.core.log.ExpiryWish;
 import io.cleave.core.log.KnownStarts;
 import io.cleave.core.log.Logs;
+import io.cleave.core.protocol.ExpiryTrouble;
 import io.cleave.core.table.Table;
 import io.cleave.server.config.Config;
 import io.cleave.server.log.CoordinatorLogs;
@@ -221,9 +222,9 @@ public final class BookKeeperLogs implements Logs, CoordinatorLogs {
         return worker == null ? ExpiryWish.NONE : worker.wish();
     }
 
-    public boolean expiryFails() {
+    public ExpiryTrouble expiryTrouble() {
         RetentionWorker worker = retentionWorker;
-        return worker != null && worker.keepsFailing();
+        return worker == null ? ExpiryTrouble.NONE : worker.trouble();
     }
 
     /** Keeps this node ready to read the newest so many ledgers without either store, until {@link #close()}. */

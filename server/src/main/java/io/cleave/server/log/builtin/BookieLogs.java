@@ -13,6 +13,7 @@ import io.cleave.core.log.Remains;
 import io.cleave.core.log.SoundEntries;
 import io.cleave.core.metrics.LatencyTotal;
 import io.cleave.core.node.recovery.RemainsSearch;
+import io.cleave.core.protocol.ExpiryTrouble;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.protocol.Records;
 import io.cleave.core.ring.Address;
@@ -333,9 +334,9 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
         return worker == null ? ExpiryWish.NONE : worker.wish();
     }
 
-    public boolean expiryFails() {
+    public ExpiryTrouble expiryTrouble() {
         RetentionWorker worker = retentionWorker;
-        return worker != null && worker.keepsFailing();
+        return worker == null ? ExpiryTrouble.NONE : worker.trouble();
     }
 
     /** Starts this node's share of restoring missing copies, which goes on until {@link #close()}. */
@@ -360,11 +361,11 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     }
 
     @Override
-    public boolean shed(int taker, long lackingBytes) {
+    public boolean shed(int taker, long lackingBytes, long roomBytes) {
         DiskShedder running = shedder;
         // Missing copies go first, unless they may be waiting for the very room that this makes.
         boolean mayGo = repairBacklog() == 0 || diskUsage().level() != DiskUsage.Level.OK;
-        return running != null && mayGo && running.shed(taker, lackingBytes);
+        return running != null && mayGo && running.shed(taker, lackingBytes, roomBytes);
     }
 
     private CopyFiller pacedFiller() {
@@ -439,14 +440,8 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
         if (following != null) {
             following.stop();
         }
-        DiskMonitor monitor = diskMonitor;
-        if (monitor != null) {
-            monitor.close();
-        }
-        RetentionWorker reaping = retentionWorker;
-        if (reaping != null) {
-            reaping.close();
-        }
+        Optional.ofNullable(diskMonitor).ifPresent(DiskMonitor::close);
+        Optional.ofNullable(retentionWorker).ifPresent(RetentionWorker::close);
         Optional.ofNullable(shedder).ifPresent(DiskShedder::close);
         damageReporter.stop();
         Scrubber scrubbing = scrubber;

@@ -2,6 +2,7 @@ package io.cleave.server.log.builtin;
 
 import io.cleave.core.Invariant;
 import io.cleave.core.log.Logs;
+import io.cleave.core.protocol.ExpiryTrouble;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
@@ -153,8 +154,8 @@ public final class BuiltinEngine implements LogEngine {
         }
 
         @Override
-        public boolean expiryFails() {
-            return logs.expiryFails();
+        public ExpiryTrouble expiryTrouble() {
+            return logs.expiryTrouble();
         }
 
         /** A node that lived on without its bookie would hide the loss of its copies from repair. */

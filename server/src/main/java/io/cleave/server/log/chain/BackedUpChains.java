@@ -48,7 +48,9 @@ public final class BackedUpChains {
                 .chains.entrySet().stream()
                         .filter(log -> table.mayReplay(Incarnation.ofLog(log.getKey())))
                         .map(log -> new BackupMark.Replayed(
-                                log.getKey(), log.getValue().replayFrom()))
+                                log.getKey(),
+                                log.getValue().replayFrom(),
+                                log.getValue().lastLedgerId()))
                         .toList();
     }
 }

@@ -62,7 +62,7 @@ final class PassSchedule {
         }
     }
 
-    /** The status reports passes that keep failing, so their end must show soon. */
+    /** The status reports passes that keep failing or are held back, so their end must show soon. */
     void failed(long nowNanos) {
         passed(nowNanos);
         pauseNanos = Math.min(pauseNanos, PAUSE_AFTER_FAILURE.toNanos());

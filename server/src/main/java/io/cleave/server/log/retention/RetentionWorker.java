@@ -2,6 +2,7 @@ package io.cleave.server.log.retention;
 
 import io.cleave.core.log.DiskUsage;
 import io.cleave.core.log.ExpiryWish;
+import io.cleave.core.protocol.ExpiryTrouble;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.time.Scheduler;
 import java.io.IOException;
@@ -31,6 +32,7 @@ public final class RetentionWorker implements AutoCloseable {
     private boolean failing;
     private long failingSinceNanos;
     private volatile boolean keepsFailing;
+    private volatile boolean awaitsBackup;
     private volatile ExpiryWish wish = ExpiryWish.NONE;
 
     public RetentionWorker(
@@ -50,6 +52,11 @@ public final class RetentionWorker implements AutoCloseable {
     /** Whether every pass has failed for a while. Any thread may ask. */
     public boolean keepsFailing() {
         return keepsFailing;
+    }
+
+    /** Any thread may ask. */
+    public ExpiryTrouble trouble() {
+        return new ExpiryTrouble(keepsFailing, awaitsBackup);
     }
 
     /** Any thread may ask. */
@@ -80,7 +87,8 @@ public final class RetentionWorker implements AutoCloseable {
         }
         pass();
         keepsFailing = failing && scheduler.nanos() - failingSinceNanos >= REPORT_AFTER.toNanos();
-        if (failing) {
+        awaitsBackup = sweeper.awaitsBackup();
+        if (failing || awaitsBackup) {
             schedule.failed(scheduler.nanos());
         } else {
             schedule.passed(scheduler.nanos());

@@ -17,4 +17,9 @@ public interface Sweeper {
     default LogCut wantedForSize() {
         return LogCut.NONE;
     }
+
+    /** Whether the last sweep left the disk well over the size limit, or short of room, for the newest backup's sake. */
+    default boolean awaitsBackup() {
+        return false;
+    }
 }

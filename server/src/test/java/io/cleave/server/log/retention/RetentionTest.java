@@ -12,8 +12,6 @@ import io.cleave.core.log.LogReader;
 import io.cleave.core.rollback.EpochChange;
 import io.cleave.core.rollback.TableMark;
 import io.cleave.core.table.Change;
-import io.cleave.core.table.Commit;
-import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Retention;
 import io.cleave.core.table.Table;
@@ -228,9 +226,7 @@ class RetentionTest {
     @Test
     void underTheGateAnyChangeOfTheRetentionStopsAPausedPass() throws Exception {
         WrittenLog log = closedLog();
-        Table table = cluster.members.table();
-        List<Change> gate = List.of(new Change.RaiseFormatLevel(FormatLevel.newest()), new Change.GateExpiry());
-        Table gated = table.apply(new Commit(table.version() + 1, table.ringVersion(), 1, 0, 0, "", "", gate));
+        Table gated = cluster.members.gated();
         ChainStore paused = cluster.chainsPausedWhileCommitting(2, List.of(new Change.PutRetention(gated.retention())));
 
         assertThat(new RetentionFence(gated, paused, Scheduler.SYSTEM)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import io.cleave.core.knownbugs.KnownBug;
+import io.cleave.core.log.BackupMark;
 import io.cleave.core.metrics.LatencyTotal;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Incarnation;
@@ -40,6 +41,7 @@ class SizeLimitTest {
     private static final int DISK = 2;
 
     private final LogCluster cluster;
+    private Sweeper lastSweeper = (table, logIds) -> {};
 
     SizeLimitTest(@TempDir Path folder) throws Exception {
         cluster = new LogCluster(folder, 3);
@@ -213,6 +215,45 @@ class SizeLimitTest {
                 .isTrue();
     }
 
+    @Test
+    void theNewestBackupsCheckpointStaysUntilTheLimitHasComeToWhatFollowedTheBackup() throws Exception {
+        cluster.members.retain(new Retention(Retention.DEFAULT.ageMs(), 1L << 40));
+        WrittenLog log = fillFiles(cluster.write(0), 5);
+        long backedUp = log.appended;
+        markBackup(log, 5);
+        cluster.chains.update(log.id, chain -> chain.wantingRelease(backedUp)).join();
+        eventually().until(() -> cluster.lastLedger(log).first() == backedUp);
+        close(0, fillFiles(log, 3));
+
+        limitTo(24);
+        assertThat(cluster.chain(log).firstKept()).isEqualTo(5);
+        assertThat(lastSweeper.awaitsBackup()).isTrue();
+
+        limitTo(12);
+        assertThat(cluster.chain(log).firstKept()).isBetween(28L, 32L);
+        assertThat(lastSweeper.awaitsBackup()).isFalse();
+    }
+
+    @Test
+    void aRoundThatMayWaitForABackupIsAskedForAheadOfTheLimit() throws Exception {
+        WrittenLog log = close(0, fillFiles(cluster.write(0), 8));
+        Table gated = cluster.members.gated();
+        limitTo(24, gated, cluster.newChains());
+        long due = lastSweeper.wantedForSize().of(log.id);
+
+        markBackup(log, log.appended);
+        limitTo(24, gated, cluster.newChains());
+
+        assertThat(lastSweeper.wantedForSize().of(log.id)).isBetween(due + 4, due + 10);
+        assertThat(cluster.chain(log).firstKept()).isZero();
+    }
+
+    private void markBackup(WrittenLog log, long checkpoint) throws Exception {
+        var replayed = new BackupMark.Replayed(
+                log.id, checkpoint, cluster.lastLedger(log).id());
+        cluster.markBackup(new BackupMark(cluster.members.table().version(), 1, List.of(replayed)));
+    }
+
     /** Each file of the rebuilt disk has entries of both logs, so dropping the older log empties none. */
     @Test
     void aRebuiltDiskWhoseFilesMixOldAndYoungEntriesShrinksToTheLimit() throws Exception {
@@ -343,7 +384,8 @@ class SizeLimitTest {
     private void limitTo(long entries, Table known, ChainStore chains, LocalBookie disk) throws Exception {
         Table table = Members.withRetention(known, new Retention(Retention.DEFAULT.ageMs(), entries * ENTRY_BYTES));
         List<Long> logIds = chains.survey().join().logIds();
-        new DiskSweeper(DISK, chains, disk, new NoLosses(), Scheduler.SYSTEM).sweep(table, logIds);
+        lastSweeper = new DiskSweeper(DISK, chains, disk, new NoLosses(), Scheduler.SYSTEM);
+        lastSweeper.sweep(table, logIds);
     }
 
     private long bytesOnDisk() throws Exception {

@@ -141,7 +141,7 @@ record AuditedLogs(Logs real, LogAudit audit, Runnable onAppend, Host host) impl
     }
 
     @Override
-    public boolean shed(int taker, long lackingBytes) {
-        return real.shed(taker, lackingBytes);
+    public boolean shed(int taker, long lackingBytes, long roomBytes) {
+        return real.shed(taker, lackingBytes, roomBytes);
     }
 }

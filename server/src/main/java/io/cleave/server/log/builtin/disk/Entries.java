@@ -29,6 +29,10 @@ public interface Entries {
 
     Optional<ByteBuf> read(long ledgerId, long id) throws IOException;
 
+    default boolean isOnDevice(long ledgerId, long id) throws IOException {
+        return true;
+    }
+
     Optional<ByteBuf> readLast(long ledgerId, long highestId) throws IOException;
 
     long firstMissing(long ledgerId, long from) throws IOException;

@@ -123,6 +123,22 @@ public final class EntryStore implements Entries, AutoCloseable {
         return read(index.find(ledgerId, id));
     }
 
+    /** For an entry that {@link #read(long, long)} has just given: whether the disk has it too, and not only the page cache. */
+    @Override
+    public boolean isOnDevice(long ledgerId, long id) throws IOException {
+        FileLocation place = find(ledgerId, id).orElse(null);
+        if (place == null || place.length() >= LARGE_ENTRY_BYTES) {
+            return place != null;
+        }
+        try (ReadAheadBuffer readAhead = beginVisit()) {
+            if (reader.isReadable(readAhead, place)) {
+                return true;
+            }
+        }
+        checker.damageFound(place);
+        return false;
+    }
+
     public ReadAheadBuffer beginVisit() {
         return reader.beginVisit();
     }

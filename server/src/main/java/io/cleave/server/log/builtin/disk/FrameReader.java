@@ -11,12 +11,17 @@ import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Reads the entry at a {@link FileLocation}, and checks it. Thread-safe. */
 final class FrameReader {
     private final Path folder;
     private final Access access;
     private final ByteBufAllocator allocator;
+
+    /** The page cache may still have what the disk has lost of these, and repair would take that for a sound copy. */
+    private final Set<FileId> damagedFiles = ConcurrentHashMap.newKeySet();
 
     FrameReader(Path folder, Access access, ByteBufAllocator allocator) {
         this.folder = folder;
@@ -34,7 +39,11 @@ final class FrameReader {
 
     /** A view that lasts until the visit's next read. */
     ByteBuf read(ReadAheadBuffer readAhead, FileLocation place) throws IOException {
-        return read(readAhead, place, place.length() < EntryStore.LARGE_ENTRY_BYTES);
+        return read(
+                readAhead,
+                place,
+                place.length() < EntryStore.LARGE_ENTRY_BYTES
+                        && (damagedFiles.isEmpty() || !damagedFiles.contains(place.file())));
     }
 
     /** Asks the disk and not the page cache. A sector that the disk refuses to read counts as damage. */
@@ -45,6 +54,7 @@ final class FrameReader {
         } catch (ClosedByInterruptException e) {
             throw e;
         } catch (IOException e) {
+            damagedFiles.add(place.file());
             return false;
         }
     }

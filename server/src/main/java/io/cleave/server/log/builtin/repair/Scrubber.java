@@ -134,20 +134,19 @@ public final class Scrubber implements AutoCloseable {
 
     /** Any failure counts. Repair reads the copy again before it writes, so a false alarm costs only that. */
     private boolean canRead(Envelope envelope, long ledgerId, long entry) throws InterruptedException {
-        ByteBuf stored;
         try {
-            stored = bookie.readEntry(ledgerId, entry);
+            ByteBuf stored = bookie.readEntry(ledgerId, entry);
+            try {
+                pay(stored.readableBytes());
+                return envelope.unwrap(entry, stored) != null && bookie.store().isOnDevice(ledgerId, entry);
+            } finally {
+                stored.release();
+            }
         } catch (IOException | BookieException e) {
             if (Thread.interrupted()) {
                 throw new InterruptedException();
             }
             return false;
-        }
-        try {
-            pay(stored.readableBytes());
-            return envelope.unwrap(entry, stored) != null;
-        } finally {
-            stored.release();
         }
     }
 

@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Measures this node's disk, warns as it fills, and ends a grain whenever it has grown by a share of the size limit. */
+/** Measures this node's disk, warns as it fills, and ends a grain whenever it has grown by a share of its size or of the size limit. */
 public final class DiskMonitor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DiskMonitor.class);
     private static final Duration INTERVAL = Duration.ofMillis(250);
@@ -32,6 +32,11 @@ public final class DiskMonitor implements AutoCloseable {
 
     /** Every disk holds three logs on average. So checkpoints of this size can't by themselves end the next grain. */
     private static final int CHECKPOINTS_PER_GRAIN = 8;
+
+    /** Only whole ledgers move to another disk, and only whole files are freed, so neither may be a large part of a small disk. */
+    private static final int GRAINS_PER_DISK = 32;
+
+    private static final long LEAST_GRAIN_BYTES = 4 << 20;
 
     private final DistrustingBookie bookie;
     private final Supplier<Table> tables;
@@ -98,7 +103,9 @@ public final class DiskMonitor implements AutoCloseable {
                 .setRecordBytes(
                         sizes.values().stream().mapToLong(Long::longValue).sum());
         sizes.forEach((file, bytes) -> grownBytes += Math.max(0, bytes - before.getOrDefault(file, 0L)));
-        long grainBytes = tables.get().retention().grainBytes();
+        long grainBytes = Math.min(
+                tables.get().retention().grainBytes(),
+                Math.max(LEAST_GRAIN_BYTES, bookie.space().usage().totalBytes() / GRAINS_PER_DISK));
         if (grownBytes >= grainBytes) {
             grownBytes = 0;
             bookie.store().beginAnotherFile();

@@ -7,6 +7,7 @@ import io.cleave.server.log.builtin.bookie.DistrustingBookie;
 import io.cleave.server.log.builtin.bookie.LocalBookie;
 import io.cleave.server.log.builtin.disk.Entries;
 import io.cleave.server.log.builtin.disk.FileId;
+import io.cleave.server.log.builtin.disk.Stretch;
 import io.cleave.server.log.builtin.repair.CopyMover;
 import io.cleave.server.log.chain.ChainLookup;
 import io.cleave.server.log.chain.ChainStore;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,7 +44,7 @@ public final class DiskShedder implements AutoCloseable {
     private static final Duration UNTIL_IT_IS_SEEN = Duration.ofMillis(1500);
     private static final long NEWS_LASTS_NANOS = TimeUnit.MILLISECONDS.toNanos(3 * Control.Shed.REPEATED_EVERY_MS);
 
-    private record Order(int taker, long lackingBytes, long atNanos) {}
+    private record Order(int taker, long lackingBytes, long roomBytes, long atNanos) {}
 
     private final Supplier<Table> tables;
     private final ChainStore chains;
@@ -81,12 +83,12 @@ public final class DiskShedder implements AutoCloseable {
     }
 
     /** As {@code Logs.shed}. Any thread may call it. */
-    public boolean shed(int taker, long lackingBytes) {
+    public boolean shed(int taker, long lackingBytes, long roomBytes) {
         Order last = fruitless;
         if (last != null && last.taker() == taker && isRecent(last)) {
             return false;
         }
-        wanted.set(new Order(taker, lackingBytes, scheduler.nanos()));
+        wanted.set(new Order(taker, lackingBytes, roomBytes > 0 ? roomBytes : lackingBytes, scheduler.nanos()));
         return true;
     }
 
@@ -100,7 +102,7 @@ public final class DiskShedder implements AutoCloseable {
         Order order = wanted.getAndSet(null);
         if (order != null && isRecent(order) && order.atNanos() - seenAtNanos >= 0) {
             if (!tryToShed(order)) {
-                fruitless = new Order(order.taker(), 0, scheduler.nanos());
+                fruitless = new Order(order.taker(), 0, 0, scheduler.nanos());
             }
             seenAtNanos = scheduler.nanos() + UNTIL_IT_IS_SEEN.toNanos();
         }
@@ -127,6 +129,7 @@ public final class DiskShedder implements AutoCloseable {
         Map<FileId, Set<Long>> newestFirst =
                 new TreeMap<>(Comparator.comparingLong(FileId::number).reversed());
         newestFirst.putAll(store.filesUntouchedFor(Duration.ZERO));
+        Map<Long, Long> ledgerBytes = new HashMap<>();
         boolean freed = false;
         boolean moved = false;
         for (Map.Entry<FileId, Set<Long>> file : newestFirst.entrySet()) {
@@ -134,6 +137,10 @@ public final class DiskShedder implements AutoCloseable {
             List<Ledger> needed = canGo ? stillNeeded(file.getValue(), lookup) : List.of();
             if (moved && (!canGo || !needed.isEmpty())) {
                 break;
+            }
+            // Moves that fill the taker before the file is empty would leave both disks full.
+            if (!needed.isEmpty() && bytesOf(needed, newestFirst, ledgerBytes) > order.roomBytes()) {
+                continue;
             }
             for (Ledger ledger : needed) {
                 moved = move(ledger, order, lookup);
@@ -144,6 +151,31 @@ public final class DiskShedder implements AutoCloseable {
             freed |= canGo && empty(file.getKey(), file.getValue(), lookup);
         }
         return moved || freed;
+    }
+
+    /** @param known by ledger, what has been added up already */
+    private long bytesOf(List<Ledger> ledgers, Map<FileId, Set<Long>> files, Map<Long, Long> known) throws IOException {
+        long bytes = 0;
+        for (Ledger ledger : ledgers) {
+            if (!known.containsKey(ledger.id())) {
+                known.put(ledger.id(), bytesOf(ledger.id(), files));
+            }
+            bytes += known.getOrDefault(ledger.id(), 0L);
+        }
+        return bytes;
+    }
+
+    private long bytesOf(long ledgerId, Map<FileId, Set<Long>> files) throws IOException {
+        long bytes = 0;
+        for (Map.Entry<FileId, Set<Long>> file : files.entrySet()) {
+            if (file.getValue().contains(ledgerId)) {
+                bytes += store.stretchesIn(file.getKey(), Integer.MAX_VALUE).stream()
+                        .filter(stretch -> stretch.ledgerId() == ledgerId)
+                        .mapToLong(Stretch::bytes)
+                        .sum();
+            }
+        }
+        return bytes;
     }
 
     private List<Ledger> stillNeeded(Set<Long> ledgerIds, ChainLookup lookup)

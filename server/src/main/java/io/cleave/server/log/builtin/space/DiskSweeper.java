@@ -1,5 +1,6 @@
 package io.cleave.server.log.builtin.space;
 
+import io.cleave.core.log.DiskUsage;
 import io.cleave.core.table.LogCut;
 import io.cleave.core.table.Retention;
 import io.cleave.core.table.Table;
@@ -50,6 +51,7 @@ public final class DiskSweeper implements Sweeper {
 
     private long fileBegunAtNanos;
     private LogCut wantedForSize = LogCut.NONE;
+    private boolean awaitsBackup;
 
     public DiskSweeper(int node, ChainStore chains, LocalBookie host, Losses losses, Scheduler scheduler) {
         this.node = node;
@@ -77,14 +79,19 @@ public final class DiskSweeper implements Sweeper {
         boolean scrapes = cuts || (table.rounds().gated() && bookie.space().isFull());
         forgetExpiredLedgers(scrapes ? ledgers : inTurn, lookup, table);
         wantedForSize = LogCut.NONE;
+        boolean isHeld = false;
         if (cuts) {
-            wantedForSize = new SizeLimiter(node, table, chains, lookup, bookie, scheduler)
-                    .dropOldest(keptStretches(retention, lookup));
+            SizeLimiter limiter = new SizeLimiter(node, table, chains, lookup, bookie, scheduler);
+            wantedForSize = limiter.dropOldest(keptStretches(retention, lookup));
+            isHeld = limiter.isHeldByBackup();
             forgetExpiredLedgers(store.ledgers(), lookup, table);
         }
         if (scrapes) {
             deleteEmptiedFiles(retention, lookup);
         }
+        awaitsBackup = isHeld
+                && (bookie.space().usage().level() != DiskUsage.Level.OK
+                        || retention.isExceededBy(fileBytes() - retention.maxBytes() / 4));
         for (Map.Entry<FileId, Set<Long>> file :
                 store.filesUntouchedFor(retention.age()).entrySet()) {
             if (oldFiles.containsKey(file.getKey()) && haveAllExpired(file.getValue(), lookup)) {
@@ -96,6 +103,11 @@ public final class DiskSweeper implements Sweeper {
     @Override
     public LogCut wantedForSize() {
         return wantedForSize;
+    }
+
+    @Override
+    public boolean awaitsBackup() {
+        return awaitsBackup;
     }
 
     /**
@@ -116,10 +128,11 @@ public final class DiskSweeper implements Sweeper {
 
     /** Cutting needs the chain of every log on the disk, so a disk with many waits until it has to. */
     private boolean needsRoom(Retention retention) throws IOException {
-        return bookie.space().isFull()
-                || retention.isExceededBy(store.fileSizes().values().stream()
-                        .mapToLong(Long::longValue)
-                        .sum());
+        return bookie.space().isFull() || retention.isExceededBy(fileBytes());
+    }
+
+    private long fileBytes() throws IOException {
+        return store.fileSizes().values().stream().mapToLong(Long::longValue).sum();
     }
 
     private void forgetExpiredLedgers(Set<Long> ledgerIds, ChainLookup lookup, Table table)

@@ -1,5 +1,6 @@
 package io.cleave.server.log.builtin.space;
 
+import io.cleave.core.log.BackupMark;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.LogCut;
 import io.cleave.core.table.Member;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 
 /**
  * Takes this disk's oldest entries out of their chains, whoever wrote them, when it holds more than the size limit. If
@@ -32,6 +34,8 @@ import java.util.concurrent.TimeoutException;
  * It serves for one pass, and blocks.
  */
 final class SizeLimiter {
+    private record Fronts(LogCut released, LogCut unreleased) {}
+
     private final int node;
     private final Table table;
     private final ChainStore chains;
@@ -40,6 +44,7 @@ final class SizeLimiter {
     private final Scheduler scheduler;
     private final Map<Long, Ledger> ledgers = new HashMap<>();
     private final Map<Long, Chain> chainsByLog = new HashMap<>();
+    private boolean isHeldByBackup;
 
     SizeLimiter(
             int node,
@@ -67,9 +72,32 @@ final class SizeLimiter {
         SizePlan plan = new SizePlan(table.retention(), stretches);
         if (plan.isOverLimit()) {
             LedgerTimeline timeline = new LedgerTimeline(chainsByLog.values(), plan::isLarge);
-            return drop(plan.excess(new OldestFirst(stretches, ledgers, timeline, this::cameByRepair), full));
+            Supplier<OldestFirst> order = () -> new OldestFirst(stretches, ledgers, timeline, this::cameByRepair);
+            BackupMark backup = scheduler.await(chains.recentBackup());
+            LogCut wanted = drop(withoutHeld(plan.excess(order.get(), full), new BackupHold(backup)));
+            boolean roundsMayWait = table.rounds().gated() && !backup.equals(BackupMark.NONE);
+            return roundsMayWait
+                    ? wanted.with(prepare(plan.soonExcess(order.get())).unreleased())
+                    : wanted;
         }
         return LogCut.NONE;
+    }
+
+    /** Whether this pass has left something that only the newest backup needs. */
+    boolean isHeldByBackup() {
+        return isHeldByBackup;
+    }
+
+    private List<Stretch> withoutHeld(List<Stretch> excess, BackupHold hold) {
+        excess.forEach(stretch -> hold.limitHasReached(logOf(stretch), stretch.ledgerId()));
+        List<Stretch> free = new ArrayList<>(excess);
+        isHeldByBackup = free.removeIf(stretch -> hold.forbidsDroppingBelow(
+                stretch.highest() + 1, logOf(stretch), Objects.requireNonNull(chainsByLog.get(logOf(stretch)))));
+        return free;
+    }
+
+    private long logOf(Stretch stretch) {
+        return lookup.logOf(stretch.ledgerId()).orElseThrow();
     }
 
     private boolean isDrained() {
@@ -102,12 +130,13 @@ final class SizeLimiter {
         return known;
     }
 
-    private LogCut drop(List<Stretch> excess) throws InterruptedException, ExecutionException, TimeoutException {
+    /** Asks writers for what they still hold of these, and sorts the others by whether a round has released them. */
+    private Fronts prepare(List<Stretch> excess) throws InterruptedException, ExecutionException, TimeoutException {
         Map<Long, Long> droppedBelow = new TreeMap<>();
         Map<Long, Long> wantedBelow = new TreeMap<>();
         Map<Long, Long> unreleasedBelow = new TreeMap<>();
         for (Stretch stretch : excess) {
-            long logId = lookup.logOf(stretch.ledgerId()).orElseThrow();
+            long logId = logOf(stretch);
             Ledger ledger = Objects.requireNonNull(ledgers.get(stretch.ledgerId()));
             long end = ledger.isOpen() ? stretch.highest() + 1 : Math.min(stretch.highest() + 1, ledger.end());
             long replayFrom = Objects.requireNonNull(chainsByLog.get(logId)).replayFrom();
@@ -121,15 +150,20 @@ final class SizeLimiter {
         for (Map.Entry<Long, Long> wanted : wantedBelow.entrySet()) {
             scheduler.await(chains.update(wanted.getKey(), chain -> chain.wantingRelease(wanted.getValue())));
         }
+        return new Fronts(LogCut.below(droppedBelow), LogCut.below(unreleasedBelow));
+    }
+
+    private LogCut drop(List<Stretch> excess) throws InterruptedException, ExecutionException, TimeoutException {
+        Fronts fronts = prepare(excess);
         RetentionFence fence = new RetentionFence(table, chains, scheduler);
-        for (Map.Entry<Long, Long> dropped : droppedBelow.entrySet()) {
-            long logId = dropped.getKey();
-            if (fence.drop(logId, chain -> chain.dropBelow(dropped.getValue(), mayReplay(logId), released(logId)))
+        for (LogCut.Front dropped : fronts.released().fronts()) {
+            long logId = dropped.logId();
+            if (fence.drop(logId, chain -> chain.dropBelow(dropped.below(), mayReplay(logId), released(logId)))
                     .isEmpty()) {
                 break;
             }
         }
-        return LogCut.below(unreleasedBelow);
+        return fronts.unreleased();
     }
 
     private long released(long logId) {

@@ -50,6 +50,15 @@ final class SizePlan {
      * @param full whether the disk needs the oldest file emptied, however large it is
      */
     List<Stretch> excess(OldestFirst order, boolean full) {
+        return beyond(targetBytes, order, full);
+    }
+
+    /** Those too that will have to go when a further quarter of the limit has been written. A round can be over by then. */
+    List<Stretch> soonExcess(OldestFirst order) {
+        return beyond(targetBytes - maxBytes / 4, order, false);
+    }
+
+    private List<Stretch> beyond(long bytes, OldestFirst order, boolean full) {
         List<Stretch> excess = new ArrayList<>();
         Map<FileId, Long> left = new HashMap<>(kept);
         long total = sum(kept);
@@ -61,7 +70,7 @@ final class SizePlan {
                     full && (excess.isEmpty() || excess.get(0).file().equals(next.file()));
             boolean toItsEnd = roomNeeded || fileBytes <= maxBytes / LEAST_FILES_PER_LIMIT;
             long unused = toItsEnd ? fileBytes - left.getOrDefault(next.file(), 0L) : 0;
-            if (total + unused <= targetBytes) {
+            if (total + unused <= bytes) {
                 break;
             }
             excess.add(next);

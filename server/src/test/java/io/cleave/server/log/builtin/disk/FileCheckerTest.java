@@ -2,7 +2,9 @@ package io.cleave.server.log.builtin.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.cleave.server.log.builtin.disk.io.Access;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;
@@ -10,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
@@ -106,6 +109,25 @@ class FileCheckerTest {
 
         assertThat(store.firstMissing(LEDGER, 0)).isEqualTo(20);
         assertThat(store.damagedLedgers()).isEmpty();
+    }
+
+    /** A visit keeps its file open for cached reads, so the file that is replaced stands in for the page cache. */
+    @Test
+    void damageThatOnlyTheDiskHasIsFoundAndNoLongerHiddenByTheCache() throws Exception {
+        Path file = fileOf(0);
+        assumeTrue(Access.bestIn(root) == Access.DIRECT);
+        try (ReadAheadBuffer visit = store.beginVisit()) {
+            store.read(visit, LEDGER, 0).orElseThrow().release();
+            Files.move(Files.copy(file, root.resolve("copy")), file, StandardCopyOption.REPLACE_EXISTING);
+            damage(3);
+            damage(6);
+            store.read(visit, LEDGER, 6).orElseThrow().release();
+
+            assertThat(store.isOnDevice(LEDGER, 2)).isTrue();
+            assertThat(store.isOnDevice(LEDGER, 3)).isFalse();
+
+            assertThatThrownBy(() -> store.read(visit, LEDGER, 3)).isInstanceOf(DamageException.class);
+        }
     }
 
     @Test
