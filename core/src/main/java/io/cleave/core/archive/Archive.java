@@ -2,7 +2,7 @@ package io.cleave.core.archive;
 
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,7 +27,8 @@ public record Archive(
         long appendedBefore,
         Cleaned cleaned,
         @Nullable Extent root,
-        List<Need> needs) {
+        List<Need> needs,
+        Gaps gaps) {
     public static final long LAPSED = -1;
 
     private static final Archive EMPTY = new Archive(0, 0, 0, Cleaned.NOTHING, null, List.of());
@@ -35,6 +36,16 @@ public record Archive(
     private static final int HEAP_BYTES_PER_NEED = 40;
 
     public record Need(long logId, long firstEntry) {}
+
+    public Archive(
+            long securedIn,
+            long archivedTo,
+            long appendedBefore,
+            Cleaned cleaned,
+            @Nullable Extent root,
+            List<Need> needs) {
+        this(securedIn, archivedTo, appendedBefore, cleaned, root, needs, Gaps.NONE);
+    }
 
     public static Archive empty(long securedIn) {
         return securedIn == 0 ? EMPTY : new Archive(securedIn, 0, 0, Cleaned.NOTHING, null, List.of());
@@ -44,6 +55,7 @@ public record Archive(
     public static List<Need> needsOf(@Nullable Extent root, List<Extent> segments) {
         Map<Long, Long> firstEntries = new TreeMap<>();
         Stream.concat(Stream.ofNullable(root), segments.stream())
+                .filter(each -> !each.isGap())
                 .forEach(each -> firstEntries.merge(each.position().logId(), each.firstEntry(), Math::min));
         return firstEntries.entrySet().stream()
                 .map(each -> new Need(each.getKey(), each.getValue()))
@@ -58,15 +70,25 @@ public record Archive(
         }
         long appendedBefore = in.varint();
         Cleaned cleaned = Cleaned.read(in);
-        Need[] needs = new Need[in.count()];
-        Arrays.setAll(needs, index -> new Need(in.varint(), in.varint()));
+        int count = in.count();
+        List<Need> needs = new ArrayList<>(count);
+        Gaps gaps = Gaps.NONE;
+        for (int left = count; left > 0; left--) {
+            long logId = in.varint();
+            if (logId == Extent.NO_LOG) {
+                gaps = new Gaps(in.varint(), in.varint());
+            } else {
+                needs.add(new Need(logId, in.varint()));
+            }
+        }
         return new Archive(
                 securedIn,
                 archivedTo,
                 appendedBefore,
                 cleaned,
-                needs.length == 0 ? null : Extent.read(in),
-                List.of(needs));
+                count == 0 ? null : Extent.read(in),
+                List.copyOf(needs),
+                gaps);
     }
 
     public void writeTo(ByteWriter out) {
@@ -75,7 +97,14 @@ public record Archive(
             return;
         }
         cleaned.writeTo(out.varint(appendedBefore));
-        out.varint(needs.size());
+        if (gaps.equals(Gaps.NONE)) {
+            out.varint(needs.size());
+        } else {
+            out.varint(needs.size() + 1)
+                    .varint(Extent.NO_LOG)
+                    .varint(gaps.from())
+                    .varint(gaps.to());
+        }
         needs.forEach(need -> out.varint(need.logId()).varint(need.firstEntry()));
         if (root != null) {
             root.writeTo(out);
@@ -92,7 +121,7 @@ public record Archive(
     }
 
     public Archive lapsed() {
-        return new Archive(LAPSED, archivedTo, appendedBefore, cleaned, root, needs);
+        return new Archive(LAPSED, archivedTo, appendedBefore, cleaned, root, needs, gaps);
     }
 
     /** Once all of them are before the partition's start. */

@@ -2,6 +2,7 @@ package io.cleave.core.archive;
 
 import io.cleave.core.Futures;
 import io.cleave.core.log.LogReader;
+import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.RecordPosition;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +34,7 @@ public record ArchiveReader<B>(LogReader logs, ArchiveRecords records, ArchiveRe
             if (extent.end() <= offset) {
                 continue;
             }
-            if (!needed.isEmpty() && left < (extent.level() == Extent.BLOCK ? extent.bytes() : 1)) {
+            if (!needed.isEmpty() && (extent.isGap() || left < (extent.level() == Extent.BLOCK ? extent.bytes() : 1))) {
                 break;
             }
             // Nearly all of the first may lie before the offset.
@@ -71,6 +72,8 @@ public record ArchiveReader<B>(LogReader logs, ArchiveRecords records, ArchiveRe
 
     private CompletableFuture<byte[]> recordOf(Extent extent) {
         RecordPosition position = extent.position();
-        return logs.readRecord(position.logId(), position.entry(), position.at());
+        return extent.isGap()
+                ? CompletableFuture.failedFuture(new LostEntryException(position.logId(), position.entry()))
+                : logs.readRecord(position.logId(), position.entry(), position.at());
     }
 }

@@ -22,6 +22,8 @@ public record Extent(int level, RecordPosition position, long firstEntry, long e
     /** A record that lists a segment's blocks, which all lie before it in the same log. */
     public static final int DIRECTORY = 1;
 
+    static final long NO_LOG = -1;
+
     /** For the record at that position, which lists the parts. */
     public static Extent over(List<Extent> parts, int level, RecordPosition position) {
         return new Extent(
@@ -31,6 +33,19 @@ public record Extent(int level, RecordPosition position, long firstEntry, long e
                 parts.get(parts.size() - 1).end,
                 parts.stream().mapToLong(Extent::maxTimestamp).max().orElseThrow(),
                 bytesOf(parts));
+    }
+
+    /** Stands for lost records that readers mustn't pass. It needs format level 6, and is always a segment of its own. */
+    public static Extent gap(long from, long to, long maxTimestamp) {
+        return new Extent(BLOCK, new RecordPosition(NO_LOG, from, 0), from, to, maxTimestamp, 0);
+    }
+
+    public boolean isGap() {
+        return position.logId() == NO_LOG;
+    }
+
+    public long gapFrom() {
+        return firstEntry;
     }
 
     public static long bytesOf(List<Extent> extents) {
@@ -57,6 +72,6 @@ public record Extent(int level, RecordPosition position, long firstEntry, long e
 
     /** @param cut by log id, the first entry that stays */
     public boolean reachesBelow(LongUnaryOperator cut) {
-        return firstEntry < cut.applyAsLong(position.logId());
+        return !isGap() && firstEntry < cut.applyAsLong(position.logId());
     }
 }

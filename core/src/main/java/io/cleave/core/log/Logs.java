@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongUnaryOperator;
 
 /**
  * The replicated logs, one for each incarnation. A log is a sequence of entries numbered from 0. Which ledgers and
@@ -33,6 +34,11 @@ public interface Logs extends LogReader, LogEnds {
     /** As {@link #firstKept}, but it knows of every drop that landed before this call, and fails if it can't find out. */
     default CompletableFuture<Long> firstKeptAfresh(long logId) {
         return firstKept(logId);
+    }
+
+    /** Gives, for an age in milliseconds, an entry below which all are known to be that old, as expiry counts ages. */
+    default CompletableFuture<LongUnaryOperator> agedEntries(long logId) {
+        return CompletableFuture.completedFuture(ageMs -> 0);
     }
 
     /** Every log's id, with a number of entries that leaves out none that was durable a moment ago. It is for searches after a loss. */

@@ -4,6 +4,7 @@ import io.cleave.core.Futures;
 import io.cleave.core.Invariant;
 import io.cleave.core.archive.ArchiveReader;
 import io.cleave.core.archive.Extent;
+import io.cleave.core.archive.Gaps;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.topic.KeptView;
@@ -32,8 +33,28 @@ final class BatchSource {
     /** Compaction goes through the tail twice, and its batches are scattered. So the first reads of it are kept. */
     static final int READS_REMEMBERED = 4;
 
-    /** Batches in order, and the offset up to which there are no others. */
-    record Chunk(List<StoredBatch> batches, long end) {}
+    /**
+     * Batches in order, and the offset up to which there are no others.
+     *
+     * @param lost what has been written off just before them
+     */
+    record Chunk(List<StoredBatch> batches, long end, Gaps lost) {
+        Chunk(List<StoredBatch> batches, long end) {
+            this(batches, end, Gaps.NONE);
+        }
+
+        /** @param offset where a batch begins */
+        Chunk before(long offset) {
+            return end <= offset || lost.reachBeyond(offset)
+                    ? this
+                    : new Chunk(
+                            batches.stream()
+                                    .filter(batch -> batch.offset() < offset)
+                                    .toList(),
+                            offset,
+                            lost);
+        }
+    }
 
     /** It is called as a task of the worker. */
     interface Sink {
@@ -46,12 +67,13 @@ final class BatchSource {
     private final OtherCopies otherCopies;
     private final boolean mayHaveOldPointers;
     private final Map<Long, Chunk> remembered = new HashMap<>();
-    private long firstLost = Long.MAX_VALUE;
-    private long lostTo;
+    private final boolean isCompacted;
+    private Gaps lost = Gaps.NONE;
 
     BatchSource(RewritePlan plan, RewriteSite site) {
         this.site = site;
         view = plan.view();
+        isCompacted = plan.isCompacted();
         otherCopies = new OtherCopies(view, site);
         archive = view.archiveIn(site.logs());
         mayHaveOldPointers =
@@ -59,13 +81,12 @@ final class BatchSource {
     }
 
     synchronized boolean hasWrittenOff() {
-        return lostTo > 0;
+        return lost.reachBeyond(0);
     }
 
     /** For a topic that can't go on without what has been written off. */
     synchronized String describeLoss() {
-        return "it has lost records at the offsets %d to %d. Delete its records before %d with kafka-delete-records.sh or any admin client, or set cleanup.policy=delete and retention.ms=-1 to keep what is left"
-                .formatted(firstLost, lostTo - 1, lostTo);
+        return lost.describeFrom(view.deletedBefore());
     }
 
     /** Without those that lie wholly before the start. A part of the catalogue that is lost stands for its segments. */
@@ -142,6 +163,11 @@ final class BatchSource {
     /** @param blocks may instead be one list of blocks that is lost */
     private CompletableFuture<Chunk> nextOf(Queue<Extent> blocks, long from) {
         Extent first = blocks.element();
+        if (first.isGap()) {
+            blocks.remove();
+            return CompletableFuture.completedFuture(
+                    new Chunk(List.of(), first.end(), writeOff(Math.max(from, first.gapFrom()), first.end())));
+        }
         CompletableFuture<Chunk> read = first.level() != Extent.BLOCK
                 ? rescue(from, first.end())
                 : ifLost(
@@ -240,10 +266,7 @@ final class BatchSource {
             long lostUntil = chunk.batches().isEmpty()
                     ? chunk.end()
                     : chunk.batches().get(0).offset();
-            if (lostUntil > from) {
-                writeOff(from, lostUntil);
-            }
-            return chunk;
+            return lostUntil > from ? new Chunk(chunk.batches(), chunk.end(), writeOff(from, lostUntil)) : chunk;
         });
     }
 
@@ -264,9 +287,11 @@ final class BatchSource {
         return LostEntryException.costsRecords(failure) || (mayHaveOldPointers && Expired.caused(failure));
     }
 
-    private synchronized void writeOff(long from, long to) {
-        firstLost = Math.min(firstLost, from);
-        lostTo = Math.max(lostTo, to);
-        site.writtenOff(from, to);
+    private synchronized Gaps writeOff(long from, long to) {
+        lost = lost.with(from, to);
+        if (!isCompacted) {
+            site.writtenOff(from, to);
+        }
+        return new Gaps(from, to);
     }
 }

@@ -8,7 +8,6 @@ import io.cleave.core.topic.KeptView;
 import io.cleave.core.topic.StoredBatch;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -33,6 +32,7 @@ final class Compaction {
     private final BatchSource source;
     private final RewriteSite site;
     private final KeyMap keys;
+    private final int maxMarkings;
 
     /** By each record's place among those that the view has, since offsets may be far apart. */
     private final BitSet replaced = new BitSet();
@@ -45,13 +45,15 @@ final class Compaction {
     private long firstTombstone = Cleaned.NO_TOMBSTONE;
     private long lastTombstone = Cleaned.NO_TOMBSTONE;
 
-    Compaction(KeptView view, RewritePlan.Pass pass, BatchSource source, RewriteSite site) {
+    /** @param isPartial whether it will be shown only some of the batches. Places and tombstones' ages then mean nothing */
+    Compaction(KeptView view, RewritePlan.Pass pass, boolean isPartial, BatchSource source, RewriteSite site) {
         this.view = view;
-        this.pass = pass;
+        this.pass = isPartial ? new RewritePlan.Pass(pass.to(), 0, pass.salt()) : pass;
+        maxMarkings = isPartial ? 0 : MAX_MARKINGS;
         this.source = source;
         this.site = site;
         keys = new KeyMap(pass.salt());
-        surveyedTo = Math.max(view.archive().cleaned().to(), view.deletedBefore());
+        surveyedTo = Math.max(view.archive().cleaned().to(), isPartial ? view.tailStart() : view.deletedBefore());
     }
 
     /** Every batch before this offset must be filtered. */
@@ -62,31 +64,30 @@ final class Compaction {
     CompletableFuture<Void> survey(List<Extent> segments) {
         return mapKeys(segments)
                 .thenCompose(mapped -> Futures.repeatWhile(
-                        () -> surveyedTo < pass.to() && markings < MAX_MARKINGS && place <= maxMarks(),
+                        () -> surveyedTo < pass.to() && markings < maxMarkings && place <= maxMarks(),
                         () -> mark(segments).thenCompose(marked -> mapFurtherKeys(segments)),
                         site.worker()))
                 .thenRun(() -> place = 0);
     }
 
-    Optional<StoredBatch> filter(StoredBatch batch) {
+    List<StoredBatch> filter(StoredBatch batch) {
         if (batch.offset() >= surveyedTo) {
-            return Optional.of(batch);
+            return List.of(batch);
         }
-
-        Optional<StoredBatch> left;
+        List<StoredBatch> left;
         try {
             left = site.format().isMarker(batch)
-                    ? Optional.of(batch)
+                    ? List.of(batch)
                     : site.format().filter(batch, this::stays);
         } catch (BatchFormat.GrowsTooLarge e) {
             isIncomplete = true;
-            left = Optional.of(batch);
+            left = List.of(batch);
         }
         // It is empty only if it stands for a last record that was lost or aborted.
         left = left.isEmpty() && batch.end() == view.stable()
-                ? Optional.of(site.format().empty(view.stable() - 1))
+                ? List.of(site.format().empty(view.stable() - 1))
                 : left;
-        cleanBytes += left.map(each -> each.batch().length).orElse(0);
+        left.forEach(each -> cleanBytes += each.batch().length);
         return left;
     }
 

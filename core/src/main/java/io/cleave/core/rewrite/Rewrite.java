@@ -4,8 +4,11 @@ import io.cleave.core.Futures;
 import io.cleave.core.archive.Archive;
 import io.cleave.core.archive.Cleaned;
 import io.cleave.core.archive.Extent;
+import io.cleave.core.archive.Gaps;
 import io.cleave.core.log.LostEntryException;
+import io.cleave.core.topic.BatchFormat;
 import io.cleave.core.topic.KeptView;
+import io.cleave.core.topic.StoredBatch;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -51,13 +54,16 @@ public final class Rewrite {
     private long bytesFromTail;
     private long bytesPublished;
 
+    /** The end of a batch that was cut into several when its deleted records were left out. */
+    private long dividedTo;
+
     public Rewrite(RewritePlan plan, RewriteSite site) {
         this.plan = plan;
         this.site = site;
         view = plan.view();
         source = new BatchSource(plan, site);
         writer = new ArchiveWriter(view.archiveIn(site.logs()).records(), site);
-        compaction = plan.pass() == null ? null : new Compaction(view, plan.pass(), source, site);
+        compaction = plan.pass() == null ? null : new Compaction(view, plan.pass(), copiesOnlyTheCut(), source, site);
         start = view.deletedBefore();
         archivedTo = view.archive().archivedTo();
     }
@@ -124,19 +130,39 @@ public final class Rewrite {
         if (!isToBeCopied(segment)) {
             return writer.keep(segment);
         }
+        if (plan.scope() == RewritePlan.Scope.CHANGES && !mustMove(segment)) {
+            return new SegmentThinner(view, writer, site, this::whatStays)
+                    .thin(segment, Math.max(start, writer.end()), ahead.isEmpty())
+                    .thenCompose(thinned -> publishIfDue());
+        }
         return source.readSegment(segment, Math.max(start, writer.end()), next -> true, this::copy)
                 .thenCompose(copied -> publishIfDue());
     }
 
+    private boolean mustMove(Extent segment) {
+        return !segment.isSegment() || segment.reachesBelow(logId -> Objects.requireNonNull(cuts.get(logId)));
+    }
+
+    private boolean copiesOnlyTheCut() {
+        return plan.scope() == RewritePlan.Scope.CUT;
+    }
+
     private boolean isToBeCopied(Extent segment) {
+        if (segment.isGap()) {
+            return !plan.isCompacted();
+        }
+        if (mustMove(segment) || copiesOnlyTheCut()) {
+            return mustMove(segment);
+        }
         boolean hasCopiedNeighbour = writer.wantsMore() || (ahead.isEmpty() && tailMovesTo > tailStart());
-        return !segment.isSegment()
-                || segment.reachesBelow(logId -> Objects.requireNonNull(cuts.get(logId)))
-                || (compaction != null && writer.end() < compaction.end())
+        return (compaction != null && writer.end() < compaction.end())
                 || (hasCopiedNeighbour && segment.bytes() < site.limits().smallSegmentBytes());
     }
 
     private boolean wantsTailAt(long offset) {
+        if (copiesOnlyTheCut()) {
+            return offset < tailMovesTo;
+        }
         return offset < tailMovesTo
                 || (compaction != null && offset < compaction.end())
                 || (writer.wantsMore() && !hasLapsed());
@@ -146,7 +172,8 @@ public final class Rewrite {
         return plan.standing() == RewritePlan.Standing.LAPSED;
     }
 
-    private CompletableFuture<Void> takeFromTail(BatchSource.Chunk chunk) {
+    private CompletableFuture<Void> takeFromTail(BatchSource.Chunk read) {
+        BatchSource.Chunk chunk = copiesOnlyTheCut() ? read.before(tailMovesTo) : read;
         long before = writer.bytesAdded();
         return copy(chunk).thenCompose(copied -> {
             archivedTo = chunk.end();
@@ -160,18 +187,44 @@ public final class Rewrite {
             // It only reads on, so that the operator is told of the last loss and not just the first.
             return DONE;
         }
-        Compaction pass = compaction;
-        return writer.add(
-                pass == null
-                        ? chunk.batches()
-                        : chunk.batches().stream()
-                                .flatMap(batch -> pass.filter(batch).stream())
-                                .toList());
+        List<StoredBatch> left = whatStays(chunk.batches());
+        Gaps lost = chunk.lost();
+        return plan.isCompacted() && lost.reachBeyond(start)
+                ? writer.keep(Extent.gap(lost.from(), lost.to(), view.maxTimestamp()))
+                        .thenCompose(kept -> writer.add(left))
+                : writer.add(left);
     }
 
-    /** A compacted topic doesn't go on without lost records, since a lost tombstone would bring its key back. */
+    /** A pass ends at a loss, since its marks go by the records' places. */
+    private List<StoredBatch> whatStays(List<StoredBatch> batches) {
+        Compaction pass = source.hasWrittenOff() ? null : compaction;
+        return batches.stream()
+                .flatMap(batch -> (pass != null && batch.offset() < pass.end()
+                                ? pass.filter(batch)
+                                : withoutDeleted(batch))
+                        .stream())
+                .toList();
+    }
+
+    private List<StoredBatch> withoutDeleted(StoredBatch batch) {
+        if (batch.offset() >= start) {
+            return List.of(batch);
+        }
+        try {
+            List<StoredBatch> left = site.format().filter(batch, record -> record.offset() >= start);
+            dividedTo = left.size() > 1 ? batch.end() : dividedTo;
+            return left;
+        } catch (BatchFormat.GrowsTooLarge e) {
+            return List.of(batch);
+        }
+    }
+
+    /**
+     * A compacted topic doesn't go on without lost records, since a lost tombstone would bring its key back. Unless its archive may
+     * have a gap in their place, it can't be rewritten at all.
+     */
     private boolean awaitsOperator() {
-        return plan.isCompacted() && source.hasWrittenOff();
+        return plan.isCompacted() && source.hasWrittenOff() && !site.allowsGaps();
     }
 
     /** Readers would otherwise wait for ever for a last record that has been written off. */
@@ -195,27 +248,14 @@ public final class Rewrite {
     private CompletableFuture<Void> publish(boolean isFinished) {
         bytesPublished = writer.bytesAdded();
         return writer.closeSegment().thenCompose(closed -> {
-            List<Extent> all =
-                    Stream.concat(writer.segments().stream(), ahead.stream()).toList();
             List<Extent> segments =
-                    isFinished && plan.pass() != null ? trimmedTo(plan.pass().maxBytes(), all) : all;
+                    Stream.concat(writer.segments().stream(), ahead.stream()).toList();
+
             return segments.isEmpty()
                     ? site.publish(archiveOf(null, segments, isFinished), start)
                     : writer.rootOver(segments)
                             .thenCompose(root -> site.publish(archiveOf(root, segments, isFinished), start));
         });
-    }
-
-    /** Moves the start past the oldest segments, for as long as the others have that many bytes without them. */
-    private List<Extent> trimmedTo(long maxBytes, List<Extent> segments) {
-        int first = 0;
-        for (long bytes = Extent.bytesOf(segments);
-                first < segments.size() && bytes - segments.get(first).bytes() >= maxBytes;
-                first++) {
-            bytes -= segments.get(first).bytes();
-            start = segments.get(first).end();
-        }
-        return segments.subList(first, segments.size());
     }
 
     private Archive archiveOf(@Nullable Extent root, List<Extent> segments, boolean isFinished) {
@@ -229,12 +269,13 @@ public final class Rewrite {
                 securedIn,
                 archivedTo,
                 view.bytesAppended() - view.tailBytesFrom(archivedTo),
-                isFinished && compaction != null
+                isFinished && compaction != null && !copiesOnlyTheCut() && !source.hasWrittenOff()
                         ? compaction.result(bytes)
                         : before.unfinished(
-                                compaction == null ? 0 : compaction.end(),
+                                Math.max(dividedTo, compaction == null ? 0 : Math.min(archivedTo, compaction.end())),
                                 Math.min(bytes, before.dirtyBytes() + bytesFromTail)),
                 root,
-                Archive.needsOf(root, segments));
+                Archive.needsOf(root, segments),
+                Gaps.among(segments));
     }
 }

@@ -20,12 +20,23 @@ public record RewritePlan(
         LongUnaryOperator cut,
         boolean isCompacted,
         @Nullable Pass pass,
+        Scope scope,
         boolean followsLoss) {
     /** What a read of one batch holds while it is under way. This also bounds how many reads there are. */
     private static final int HEAP_BYTES_PER_READ = 32 << 10;
 
     private static final int MAX_READS_AT_ONCE = 512;
     private static final int LEAST_HEAP_BYTES = 256 << 10;
+
+    /** What it copies besides the records that must move. */
+    public enum Scope {
+        /** All that a pass goes through, and small neighbours. */
+        TIDY,
+        /** The blocks that a pass changes, for a pass that little new data has paid for. */
+        CHANGES,
+        /** Nothing, for full disks. A pass thins out what moves, and doesn't count as finished. */
+        CUT
+    }
 
     public enum Standing {
         /** It has just become kept. It starts after whatever has expired by now. */
@@ -52,22 +63,11 @@ public record RewritePlan(
     /**
      * @param to records from this offset on are too young to be compacted, or to replace others
      * @param tombstonesGoBefore earlier tombstones have stood alone for {@code delete.retention.ms}
-     * @param maxBytes the topic's {@code retention.bytes}
      */
-    public record Pass(long to, long tombstonesGoBefore, long maxBytes, long salt) {}
-
-    public RewritePlan(
-            KeptView view,
-            Standing standing,
-            long tableEpoch,
-            LongUnaryOperator cut,
-            boolean isCompacted,
-            @Nullable Pass pass) {
-        this(view, standing, tableEpoch, cut, isCompacted, pass, false);
-    }
+    public record Pass(long to, long tombstonesGoBefore, long salt) {}
 
     public RewritePlan afterLoss(LongUnaryOperator lossCut) {
-        return new RewritePlan(view, standing, tableEpoch, lossCut, isCompacted, null, true);
+        return new RewritePlan(view, standing, tableEpoch, lossCut, isCompacted, null, scope, true);
     }
 
     /** About the most that it will hold. Two of the largest fit into the node's memory for rewrites. */

@@ -1,6 +1,7 @@
 package io.cleave.core.rewrite;
 
 import io.cleave.core.archive.Archive;
+import io.cleave.core.archive.Gaps;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.log.RecordPosition;
@@ -15,6 +16,9 @@ public interface RewriteSite {
     BatchFormat format();
 
     RewriteLimits limits();
+
+    /** Whether the format level allows an archive with {@link Gaps}. */
+    boolean allowsGaps();
 
     /** Runs one task at a time, off the node's thread. */
     Executor worker();

@@ -2,7 +2,7 @@ package io.cleave.core.topic;
 
 import io.cleave.core.ring.PartitionRef;
 import java.nio.ByteBuffer;
-import java.util.Optional;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
@@ -21,8 +21,8 @@ public interface BatchFormat {
         public void scan(StoredBatch batch, Consumer<Keyed> each) {}
 
         @Override
-        public Optional<StoredBatch> filter(StoredBatch batch, Predicate<Keyed> stays) {
-            return Optional.of(batch);
+        public List<StoredBatch> filter(StoredBatch batch, Predicate<Keyed> stays) {
+            return List.of(batch);
         }
 
         @Override
@@ -55,7 +55,7 @@ public interface BatchFormat {
     /** One record, as compaction sees it. The key is valid only during the call. */
     record Keyed(long offset, @Nullable ByteBuffer key, boolean isTombstone) {}
 
-    /** What is left of a batch would be larger than {@link #MAX_FILTERED_BYTES}. */
+    /** A single record would make a batch larger than {@link #MAX_FILTERED_BYTES}. */
     final class GrowsTooLarge extends RuntimeException {
         private static final long serialVersionUID = 1;
     }
@@ -64,8 +64,11 @@ public interface BatchFormat {
 
     void scan(StoredBatch batch, Consumer<Keyed> each);
 
-    /** The records that stay, at their offsets, in a batch that ends with the last of them. It asks once about each, in order. */
-    Optional<StoredBatch> filter(StoredBatch batch, Predicate<Keyed> stays);
+    /**
+     * The records that stay, at their offsets, in a batch that ends with the last of them, or in several if one would be too large.
+     * It asks once about each, in order.
+     */
+    List<StoredBatch> filter(StoredBatch batch, Predicate<Keyed> stays);
 
     /** A batch without records, which takes a reader past the offset. */
     StoredBatch empty(long offset);

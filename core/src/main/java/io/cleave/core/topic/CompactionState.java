@@ -8,8 +8,11 @@ import java.util.Objects;
 
 /** What compaction may remove from a compacted topic now, and whether that is worth a pass. */
 public record CompactionState(Topic topic, Archive archive) {
-    /** A pass leaves a copy of the topic on disk until its ledgers go. So those that only a time asks for are kept this rare. */
+    /** A pass may leave a copy of the topic on disk until its ledgers go. So timed ones are this rare, unless a budget pays. */
     private static final long TIMED_BYTES_PER_MS = 16;
+
+    /** Each pass reads the whole partition, however little it writes. */
+    private static final long READ_BYTES_PER_MS = 16 << 10;
 
     private static final long LEAST_WAIT_MS = 2000;
 
@@ -33,6 +36,11 @@ public record CompactionState(Topic topic, Archive archive) {
     public boolean countAges(long nowNanos, long wallMillis) {
         long lagMs = setting(TopicSetting.MIN_COMPACTION_LAG_MS);
         boolean changed = lagMs > 0 && topic.counters().lag.count(topic.end, lagMs, nowNanos, wallMillis);
+        if (hasMaxLag() && topic.countersIfAny() == null) {
+            // Stored counters tell the next owner that it isn't the first.
+            topic.counters();
+            changed = true;
+        }
         Cleaned cleaned = archive.cleaned();
         if (cleaned.lastTombstone() >= tombstonesGoBefore()) {
             changed |= topic.counters()
@@ -48,18 +56,31 @@ public record CompactionState(Topic topic, Archive archive) {
                 || archive.cleaned().hasTombstoneBefore(Math.min(tombstonesGoBefore(), topic.stable() - 1));
     }
 
-    /** @param leastDirtyBytes fewer are worth a pass only if {@code segment.bytes} or a time limit says so */
-    public boolean isPassDue(long leastDirtyBytes, long nowNanos) {
-        return hasWork() && (hasDoubled(leastDirtyBytes) || hasWaitedTooLong(nowNanos));
+    /**
+     * @param leastDirtyBytes fewer are worth a pass only if {@code segment.bytes} or a time limit says so
+     * @param hasBudget whether the owner can afford a pass that {@link #needsBudget}
+     */
+    public boolean isPassDue(long leastDirtyBytes, boolean hasBudget, long nowNanos) {
+        if (!hasWork()) {
+            endWait();
+            return false;
+        }
+        return hasDoubled(leastDirtyBytes) || hasWaitedTooLong(hasBudget, nowNanos);
     }
 
-    public void passBegins() {
+    /** Whether {@code max.compaction.lag.ms} asks for passes more often than the topic's size makes them cheap. */
+    public boolean needsBudget() {
+        return setting(TopicSetting.MAX_COMPACTION_LAG_MS) < cheapWaitMs() && cheapWaitMs() > LEAST_WAIT_MS;
+    }
+
+    public void endWait() {
         if (topic.countersIfAny() != null) {
             topic.counters().dirtySinceNanos = null;
+            topic.counters().mayBeOverdue = false;
         }
     }
 
-    private boolean hasDoubled(long leastDirtyBytes) {
+    public boolean hasDoubled(long leastDirtyBytes) {
         long dirtyBytes = archive.cleaned().dirtyBytes()
                 + archive.tailBytesFrom(topic.deletedBefore, topic.end, topic.bytesAppended);
         double shareOldEnough = (double) (oldEnoughBefore() - dirtyFrom()) / Math.max(1, topic.end - dirtyFrom());
@@ -68,16 +89,26 @@ public record CompactionState(Topic topic, Archive archive) {
                 >= Math.max(cleanBytes, Math.min(leastDirtyBytes, setting(TopicSetting.SEGMENT_BYTES)));
     }
 
-    private boolean hasWaitedTooLong(long nowNanos) {
+    private boolean hasWaitedTooLong(boolean hasBudget, long nowNanos) {
         Map<TopicSetting, Long> given = topic.settings.values();
         if (!given.containsKey(TopicSetting.MAX_COMPACTION_LAG_MS) && !given.containsKey(TopicSetting.SEGMENT_MS)) {
             return false;
         }
         long since = Objects.requireNonNullElse(topic.counters().dirtySinceNanos, nowNanos);
         topic.counters().dirtySinceNanos = since;
-        long askedMs = Math.min(setting(TopicSetting.MAX_COMPACTION_LAG_MS), setting(TopicSetting.SEGMENT_MS));
-        return (nowNanos - since) / 1_000_000
-                >= Math.max(askedMs, Math.max(LEAST_WAIT_MS, archive.bytes() / TIMED_BYTES_PER_MS));
+        long waitedMs = (nowNanos - since) / 1_000_000;
+        long lagMs = hasMaxLag() && topic.counters().mayBeOverdue ? 0 : setting(TopicSetting.MAX_COMPACTION_LAG_MS);
+        long leastMs = hasBudget ? Math.max(LEAST_WAIT_MS, archive.bytes() / READ_BYTES_PER_MS) : cheapWaitMs();
+        return waitedMs >= Math.max(lagMs, leastMs)
+                || waitedMs >= Math.max(setting(TopicSetting.SEGMENT_MS), cheapWaitMs());
+    }
+
+    private long cheapWaitMs() {
+        return Math.max(LEAST_WAIT_MS, archive.bytes() / TIMED_BYTES_PER_MS);
+    }
+
+    private boolean hasMaxLag() {
+        return setting(TopicSetting.MAX_COMPACTION_LAG_MS) < Long.MAX_VALUE;
     }
 
     private long dirtyFrom() {

@@ -44,11 +44,12 @@ public final class LossCut {
             return DONE;
         }
         return Futures.all(view.archive().needs(), need -> note(need.logId(), need.firstEntry()))
-                .thenCompose(
-                        noted -> note(root.position().logId(), root.position().entry()))
+                .thenCompose(noted -> root.isGap()
+                        ? DONE
+                        : note(root.position().logId(), root.position().entry()))
                 .thenCompose(noted -> unlessGone(view.archiveIn(logs).segmentsOf(root)))
                 .thenCompose(segments -> Futures.all(
-                        segments,
+                        segments.stream().filter(each -> !each.isGap()).toList(),
                         each -> note(each.position().logId(), each.position().entry())))
                 .thenCompose(noted -> DONE);
     }

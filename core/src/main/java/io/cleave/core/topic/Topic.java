@@ -284,9 +284,11 @@ public final class Topic implements RingItem {
         return end > deletedBefore;
     }
 
-    /** About how many bytes it keeps from expiry. */
+    /** About how many bytes it keeps from expiry, with the deleted records that its archive still lists. */
     public long keptBytes() {
-        return archive == null ? 0 : archive.bytes() + archive.tailBytesFrom(heldFrom(), end, bytesAppended);
+        return archive == null
+                ? 0
+                : archive.bytes() + (archive.hasLapsed() ? 0 : archive.tailBytesFrom(heldFrom(), end, bytesAppended));
     }
 
     IndexedView indexedView(long start) {
@@ -440,6 +442,7 @@ public final class Topic implements RingItem {
         index.add(end, position);
         end += record.records();
         bytesAppended += batchBytes;
+        TopicRetention.countSize(this);
         maxTimestamp = record.maxTimestamp();
         if (record.producer() != Append.NO_PRODUCER) {
             TopicProducers.writerOf(this, record).wrote(record, wallMillis / 1000);

@@ -24,11 +24,15 @@ final class TopicCounters {
     @Nullable
     Long dirtySinceNanos;
 
+    /** Whether an earlier owner may have known of it already, for any length of time. */
+    boolean mayBeOverdue;
+
     static TopicCounters read(ByteReader in) {
         TopicCounters counters = new TopicCounters();
         counters.lag = WaitingPeriod.read(in);
         counters.tombstones = WaitingPeriod.read(in);
         counters.sizes = RecordSizes.read(in);
+        counters.mayBeOverdue = true;
         return counters;
     }
 
@@ -40,6 +44,9 @@ final class TopicCounters {
 
     /** What has waited for a shorter period hasn't waited for a longer one. */
     void configure(TopicSettings before, TopicSettings after) {
+        if (after.retentionBytes() != before.retentionBytes()) {
+            sizes.limitHasChanged();
+        }
         if (after.valueOf(TopicSetting.MIN_COMPACTION_LAG_MS) > before.valueOf(TopicSetting.MIN_COMPACTION_LAG_MS)) {
             lag = new WaitingPeriod();
         }

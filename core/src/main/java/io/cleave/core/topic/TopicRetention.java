@@ -1,6 +1,7 @@
 package io.cleave.core.topic;
 
 import io.cleave.core.topic.settings.RecordAges;
+import io.cleave.core.topic.settings.RecordSizes;
 import io.cleave.core.topic.settings.TopicSettings;
 
 /** Moves a {@link Topic}'s start by its own limits of age and size. */
@@ -22,30 +23,41 @@ public final class TopicRetention {
         long maxBytes = topic.settings.retentionBytes();
         if (topic.mayHaveRecords() && maxBytes != TopicSettings.UNLIMITED) {
             changed |= countSize(topic);
-            long start = topic.counters().sizes.expire(topic.bytesAppended, maxBytes);
-            // Less may be left of what was appended after a compacted offset.
-            changed |=
-                    (topic.archive == null || start >= topic.archive.cleaned().thinnedTo())
-                            && topic.deleteBefore(start);
+            RecordSizes sizes = topic.counters().sizes;
+            changed |= topic.deleteBefore(sizes.startFor(
+                    topic.bytesAppended,
+                    maxBytes,
+                    topic.archive == null ? 0 : topic.archive.cleaned().thinnedTo()));
+            sizes.forgetBefore(topic.deletedBefore);
         }
         return changed;
     }
 
-    /** For {@code retention.bytes}. Says whether it has noted the size. A note that isn't stored only keeps more. */
-    public static boolean countSize(Topic topic) {
+    /** For {@code retention.bytes}. Says whether it has noted the size. */
+    static boolean countSize(Topic topic) {
         long maxBytes = topic.settings.retentionBytes();
         return maxBytes != TopicSettings.UNLIMITED
                 && topic.counters().sizes.count(topic.end, topic.bytesAppended, maxBytes);
     }
 
+    /** For a topic whose records have so far aged with their logs. It must then be written whole. */
+    public static void takeOverAges(Topic topic, RecordAges ages) {
+        if (topic.ages == null && topic.mayHaveRecords()) {
+            topic.ages = ages;
+        }
+    }
+
     /**
-     * Moves the start back to the oldest record that the logs still have, if a misread size limit may have moved it. Nothing
-     * holds a kept topic's deleted records. Says whether the start has moved. The topic must then be written whole.
+     * Moves the start back to the oldest record that the logs still have, if a misread size limit may have moved it. A kept topic is
+     * then secured anew, as if it had just become kept. That takes an index which leads to all of its live records. Says whether the
+     * start has moved. The topic must then be written whole.
      */
     public static boolean undelete(Topic topic) {
-        if (topic.deletedBefore == 0 || topic.archive != null || !topic.settings.hasAmbiguousSizeLimit()) {
+        if (topic.deletedBefore == 0 || !topic.canDoWithoutArchive() || !topic.settings.hasAmbiguousSizeLimit()) {
             return false;
         }
+        topic.archive = null;
+        topic.setRareParts(null, topic.transactions());
         topic.deletedBefore = 0;
         return true;
     }

@@ -76,7 +76,7 @@ class ArchiveExamplesTest {
         LoneTopic lone = new LoneTopic();
         lone.topic.configure(SETTINGS);
         lone.append(ARCHIVED);
-        lone.rewrite(0, new RewritePlan.Pass(9, 0, TopicSettings.UNLIMITED, 0));
+        lone.rewrite(0, new RewritePlan.Pass(9, 0, 0));
         CompactionState compaction =
                 new CompactionState(lone.topic, lone.topic.keptView().archive());
         compaction.countAges(0, 0);

@@ -2,7 +2,8 @@ package io.cleave.core.rewrite;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cleave.core.knownbugs.KnownBug;
+import io.cleave.core.topic.BackwardMeasure;
+import io.cleave.core.topic.KeptView;
 import org.junit.jupiter.api.Test;
 
 /** A topic keeps, and is said to keep, only what must outlive the logs. */
@@ -17,9 +18,12 @@ class KeptBytesTest {
 
         assertThat(lone.topic.deleteBefore(38)).isTrue();
 
-        KnownBug.stillShows(
-                "deleted-kept-records-stop-size-limit",
-                () -> assertThat(lone.topic.keptBytes()).isLessThan(whole / 2));
+        KeptView view = lone.topic.keptView();
+        assertThat(new BackwardMeasure(view, view.tailStart(), Long.MAX_VALUE, lone, Runnable::run)
+                        .run()
+                        .join()
+                        .bytes())
+                .isEqualTo(whole / 20);
     }
 
     @Test
@@ -31,8 +35,6 @@ class KeptBytesTest {
         lone.topic.keepWith(lone.topic.keptView().archive().lapsed());
         lone.append(40);
 
-        KnownBug.stillShows(
-                "lapsed-topic-stops-size-limit",
-                () -> assertThat(lone.topic.keptBytes()).isEqualTo(archived));
+        assertThat(lone.topic.keptBytes()).isEqualTo(archived);
     }
 }

@@ -47,6 +47,8 @@ final class LoneTopic implements RewriteSite, WholeEntries {
     final Set<Long> writtenOff = new TreeSet<>();
 
     private final BatchFormat format;
+    RewritePlan.Scope scope = RewritePlan.Scope.TIDY;
+    RewriteLimits limits = new RewriteLimits(2, 1, 1, 4, 2, 1000, 1, 1, 1);
     private Remains remains = Remains.NONE;
     final OwnLog log = ListWriter.log(LOG, entries);
     private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -81,7 +83,9 @@ final class LoneTopic implements RewriteSite, WholeEntries {
                 tableEpoch,
                 logId -> cut,
                 topic.settings().compacts(),
-                pass);
+                pass,
+                scope,
+                false);
         CompletableFuture<Void> done = new Rewrite(plan, this).run();
         while (!done.isDone()) {
             tasks.remove().run();
@@ -144,7 +148,12 @@ final class LoneTopic implements RewriteSite, WholeEntries {
 
     @Override
     public RewriteLimits limits() {
-        return new RewriteLimits(2, 1, 1, 4, 2, 1000, 1, 1, 1);
+        return limits;
+    }
+
+    @Override
+    public boolean allowsGaps() {
+        return log.formatLevel() >= FormatLevel.SIXTH;
     }
 
     @Override

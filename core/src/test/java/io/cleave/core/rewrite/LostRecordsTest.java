@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cleave.core.archive.Archive;
+import io.cleave.core.archive.Gaps;
+import io.cleave.core.bytes.ByteReader;
+import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.ReclaimedEntryException;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.settings.TopicSetting;
 import io.cleave.core.topic.settings.TopicSettings;
 import java.io.IOException;
@@ -149,6 +153,37 @@ class LostRecordsTest {
         List.of(4, 5, 35).forEach(this::lose);
 
         assertThatThrownBy(() -> lone.rewrite(0, null)).hasMessageContainingAll("offsets 4 to 35", "before 36");
+    }
+
+    @Test
+    void aCompactedTopicLeavesTheCutWithAGapThatStopsReadersUntilItsOperatorDecides() {
+        lone.log.raiseFormatLevel(FormatLevel.SIXTH);
+        lone.topic.configure(new TopicSettings(1, Map.of(TopicSetting.CLEANUP_POLICY, 1L)));
+        List.of(20, 39).forEach(this::lose);
+        for (int round = 0; round < 2; round++) {
+            int cut = lone.entries.size();
+            lone.rewrite(0, null);
+            LongStream.range(0, cut).forEach(entry -> lone.unreadable.put(entry, new Expired(LoneTopic.LOG, entry)));
+            assertThat(lone.topic.keptView().archive().reachesBelow(logId -> cut))
+                    .isFalse();
+        }
+
+        Archive archive = lone.topic.keptView().archive();
+        ByteWriter stored = new ByteWriter(0);
+        archive.writeTo(stored);
+        assertThat(Archive.read(new ByteReader(stored.toBytes()))).isEqualTo(archive);
+        assertThat(archive.gaps().describeFrom(0)).contains("offsets 20 to 39");
+        assertThat(lone.topic.view().read(lone, 0, 1000).join()).hasSize(20);
+        assertThatThrownBy(() -> lone.topic.view().read(lone, 20, 1000).join())
+                .hasCauseInstanceOf(LostEntryException.class);
+        assertThat(lone.topic.view().read(lone, 21, 1000).join()).hasSize(18);
+        assertThat(lone.writtenOff).isEmpty();
+
+        lone.topic.configure(new TopicSettings(2, Map.of()));
+        lone.rewrite(0, null, 0);
+        assertThat(lone.writtenOff).containsExactly(20L, 39L);
+        assertThat(LoneTopic.read(lone.topic.view(), lone)).hasSize(RECORDS - 2);
+        assertThat(lone.topic.keptView().archive().gaps()).isEqualTo(Gaps.NONE);
     }
 
     private void lose(long entry) {

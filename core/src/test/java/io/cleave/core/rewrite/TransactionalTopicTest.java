@@ -187,8 +187,7 @@ class TransactionalTopicTest {
     }
 
     private RewritePlan.Pass pass() {
-        return new RewritePlan.Pass(
-                new CompactionState(topic, topic.keptView().archive()).oldEnoughBefore(), 0, Long.MAX_VALUE, 1);
+        return new RewritePlan.Pass(new CompactionState(topic, topic.keptView().archive()).oldEnoughBefore(), 0, 1);
     }
 
     private Map<Long, Byte> readCommitted(Random random) {
@@ -258,8 +257,8 @@ class TransactionalTopicTest {
         }
 
         @Override
-        public Optional<StoredBatch> filter(StoredBatch batch, Predicate<BatchFormat.Keyed> stays) {
-            return keyed(batch).filter(stays).map(kept -> batch);
+        public List<StoredBatch> filter(StoredBatch batch, Predicate<BatchFormat.Keyed> stays) {
+            return keyed(batch).filter(stays).map(kept -> batch).stream().toList();
         }
 
         @Override

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Makes {@link FakeLogs} depend on the store, as the real logs' chains do. A log takes its first entry once the store
@@ -66,6 +67,11 @@ final class ChainedLogs implements LogLayer {
             @Override
             public CompletableFuture<Long> firstKept(long logId) {
                 return logs.firstKept(logId);
+            }
+
+            @Override
+            public CompletableFuture<LongUnaryOperator> agedEntries(long logId) {
+                return logs.agedEntries(logId);
             }
 
             @Override

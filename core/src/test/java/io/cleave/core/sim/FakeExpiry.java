@@ -99,6 +99,13 @@ final class FakeExpiry {
         return wish;
     }
 
+    LongUnaryOperator agedEntries(long logId) {
+        long now = world.now();
+        return ageMs -> writtenAt.getOrDefault(logId, List.of()).stream()
+                .takeWhile(time -> time <= now - ageMs * World.MS)
+                .count();
+    }
+
     long firstKept(long logId) {
         return firstKeptAt(logId, world.now());
     }

@@ -233,6 +233,11 @@ final class FakeLogs implements LogLayer {
             }
 
             @Override
+            public CompletableFuture<LongUnaryOperator> agedEntries(long logId) {
+                return remotely(host, life, () -> expiry.agedEntries(logId));
+            }
+
+            @Override
             public CompletableFuture<Long> firstKeptAfresh(long logId) {
                 return remotely(host, life, () -> expiry.firstKept(logId));
             }

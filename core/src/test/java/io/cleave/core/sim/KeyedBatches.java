@@ -8,7 +8,6 @@ import io.cleave.core.topic.StoredBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
@@ -60,21 +59,30 @@ final class KeyedBatches implements BatchFormat {
         rowsOf(batch).forEach(row -> each.accept(keyed(row)));
     }
 
-    /** Now and then it claims that a batch can't be made smaller. */
+    /** Now and then it claims that a batch can't be made smaller, or cuts it in two. */
     @Override
-    public Optional<StoredBatch> filter(StoredBatch batch, Predicate<BatchFormat.Keyed> stays) {
+    public List<StoredBatch> filter(StoredBatch batch, Predicate<BatchFormat.Keyed> stays) {
+        if (!isKeyed(batch)) {
+            return List.of(batch);
+        }
         List<Row> rows = rowsOf(batch);
         List<Row> left = rows.stream().filter(row -> stays.test(keyed(row))).toList();
         if (left.isEmpty()) {
-            return Optional.empty();
+            return List.of();
         }
         if (left.size() < rows.size() && isStubborn(batch.offset())) {
             throw new BatchFormat.GrowsTooLarge();
         }
-        return Optional.of(new StoredBatch(
-                batch.offset(),
-                (int) (left.get(left.size() - 1).offset() + 1 - batch.offset()),
-                encode(batch.offset(), left)));
+        boolean grows = left.size() < rows.size() && left.size() > 1 && batch.offset() % 5 == 0;
+        return grows
+                ? List.of(
+                        batchOf(batch.offset(), left.subList(0, 1)),
+                        batchOf(left.get(1).offset(), left.subList(1, left.size())))
+                : List.of(batchOf(batch.offset(), left));
+    }
+
+    private static StoredBatch batchOf(long base, List<Row> rows) {
+        return new StoredBatch(base, (int) (rows.get(rows.size() - 1).offset() + 1 - base), encode(base, rows));
     }
 
     @Override

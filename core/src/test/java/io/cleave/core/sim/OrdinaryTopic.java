@@ -27,6 +27,8 @@ final class OrdinaryTopic {
     private final List<Long> sentAt = new ArrayList<>();
 
     private final List<Append> sent = new ArrayList<>();
+    private final List<Long> acknowledgedAt = new ArrayList<>();
+    private long lookedAt;
     private int acknowledged;
 
     /** The records before this have been as old as the retention, though that may have been lengthened since. */
@@ -53,6 +55,11 @@ final class OrdinaryTopic {
         return start == sent.size();
     }
 
+    /** Of the oldest record that could be read at the last look, counted from its acknowledgement. */
+    long oldestAgeMs() {
+        return start < acknowledgedAt.size() ? (lookedAt - acknowledgedAt.get((int) start)) / MS : 0;
+    }
+
     private void step() {
         client.refreshRing();
         NodeHost node = client.route(ref.hash());
@@ -73,6 +80,9 @@ final class OrdinaryTopic {
             broker.append(Broker.NO_RING, List.of(sent.get(offset)), answers -> {
                 if (answers.get(0).outcome() == Outcome.OK) {
                     acknowledged = Math.max(acknowledged, offset + 1);
+                    if (acknowledgedAt.size() < acknowledged) {
+                        acknowledgedAt.add(world.now());
+                    }
                 }
             });
         }
@@ -91,6 +101,7 @@ final class OrdinaryTopic {
     private void check(TopicView view, LogReader logs) {
         age(cluster.store.table().retention().ageMs());
         start = view.start(logs).join();
+        lookedAt = world.now();
         world.require(
                 start <= mayBeGone,
                 () -> "lost: %s starts at %d, though %d is still young".formatted(ref, start, mayBeGone));

@@ -21,12 +21,12 @@ final class FailedRewrites {
     private static final long WAIT_NANOS_PER_BYTE = 16_000;
 
     private static final int FAILURES_BY_CHANCE = 2;
-    private static final int MOST_NAMED = 4;
+    static final int MOST_NAMED = 4;
     private static final long REPORT_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
 
     private record Failure(Topic topic, long start, int count, long retryAtNanos, String cause) {
         String describe() {
-            return "the topic " + topic.ref().label() + " can't be rewritten: " + cause;
+            return FailedRewrites.describe(topic, cause);
         }
     }
 
@@ -54,6 +54,10 @@ final class FailedRewrites {
             nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
             events.accept(describeAmong(Set.of(topic.hash())));
         }
+    }
+
+    static String describe(Topic topic, String cause) {
+        return "the topic " + topic.ref().label() + " can't be rewritten: " + cause;
     }
 
     void remove(long hash) {

@@ -22,6 +22,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +49,13 @@ public final class Keeper {
     private final Rewrites rewrites;
     private final FailedRewrites failures;
     private final LossChecks losses;
+    private final SizeChecks sizes;
+    private final PassBudget budget = new PassBudget();
     private final Set<Long> due = new LinkedHashSet<>();
+
+    /** Some of the compacted topics that wait for their operator after a loss. */
+    private final Set<Topic> withGaps = new LinkedHashSet<>();
+
     private RoundSweep sweep;
     private boolean isHandingOver;
     private long handingOverSinceNanos;
@@ -73,6 +81,7 @@ public final class Keeper {
         failures = new FailedRewrites(state, environment.events());
         rewrites = new Rewrites(state, environment, store, settings.rewrites());
         losses = new LossChecks(state, rewrites, this::isKept);
+        sizes = new SizeChecks(state, environment, trimmer, rewrites.lane);
         sweep = new RoundSweep(state, environment, keeping, rewrites, settings.chunkTopics());
         patrolledAtNanos = environment.clock().nanos();
     }
@@ -103,11 +112,27 @@ public final class Keeper {
                 state.table().rounds().number(),
                 sweep.swept(),
                 keeping.wantsGate(),
-                heldBy.isEmpty() ? failures.describeLastingAmong(losses.unchecked()) : heldBy,
+                heldBy.isEmpty() ? describeLosses() : heldBy,
                 lacksRoom,
                 keptBytes,
                 keeping.fleetingBytes(),
                 !sweep.hasMetKeptRecords());
+    }
+
+    private String describeLosses() {
+        withGaps.removeIf(topic -> !topic.equals(state.served(topic.hash())) || !hasGaps(topic));
+        return Stream.concat(
+                        withGaps.stream()
+                                .map(topic -> FailedRewrites.describe(
+                                        topic, topic.keptView().archive().gaps().describeFrom(topic.heldFrom()))),
+                        Stream.of(failures.describeLastingAmong(losses.unchecked())))
+                .filter(each -> !each.isEmpty())
+                .collect(Collectors.joining("; "));
+    }
+
+    private static boolean hasGaps(Topic topic) {
+        Archive archive = topic.archive();
+        return archive != null && archive.gaps().reachBeyond(topic.heldFrom());
     }
 
     /** Returns when to be called again. Heartbeats wake the node often enough for the patrol. */
@@ -158,12 +183,13 @@ public final class Keeper {
             if (state.serves(topic.hash())) {
                 onPatrol.accept(topic);
                 lookAfter(topic, now, wallMillis);
-                keptBytesSoFar += topic.keptBytes();
+                keptBytesSoFar += sizes.keptBytesOf(topic);
             }
         }
         if (through == Long.MAX_VALUE) {
             keptBytes = keptBytesSoFar;
             keptBytesSoFar = 0;
+            sizes.patrolHasEnded(now);
         }
         // After the last hash this wraps to the first.
         nextHash = through + 1;
@@ -172,6 +198,12 @@ public final class Keeper {
     private void lookAfter(Topic topic, long now, long wallMillis) {
         if (!store.awaitsPartitionZero(topic)) {
             trimmer.applyRetention(topic, now, wallMillis);
+            sizes.lookAt(topic);
+        }
+        if (hasGaps(topic) && !topic.settings().compacts()) {
+            due.add(topic.hash());
+        } else if (hasGaps(topic) && withGaps.size() < FailedRewrites.MOST_NAMED) {
+            withGaps.add(topic);
         }
         if (!isKept(topic) || !keeping.demandGate() || state.log.isOutOfSpace()) {
             return;
@@ -196,9 +228,10 @@ public final class Keeper {
     private boolean isDue(Topic topic, long now) {
         CompactionState compaction = compactionOf(topic);
         return keeping.standingOf(topic).needsSecuring()
+                || (hasGaps(topic) && !topic.settings().compacts() && !store.awaitsPartitionZero(topic))
                 || (compaction != null
                         && !state.log.isOutOfSpace()
-                        && compaction.isPassDue(settings.rewrites().leastDirtyBytes(), now));
+                        && compaction.isPassDue(settings.rewrites().leastDirtyBytes(), budget.isLeft(now), now));
     }
 
     /** Null unless the topic may be compacted. After a loss its settings may be old ones, until partition 0 has been heard. */
@@ -206,6 +239,7 @@ public final class Keeper {
         Archive archive = topic.archive();
         return archive != null
                         && topic.settings().compacts()
+                        && !hasGaps(topic)
                         && keeping.standingOf(topic) == RewritePlan.Standing.SECURED
                         && !store.awaitsPartitionZero(topic)
                 ? new CompactionState(topic, archive)
@@ -242,6 +276,9 @@ public final class Keeper {
         } else if (needsSecuring) {
             losses.add(topic);
         }
+        RewritePlan.Scope scope = scopeFor(topic, isInCut || followsLoss);
+        CompactionState compaction = compactionOf(topic);
+        boolean isCharged = scope == RewritePlan.Scope.CHANGES && compaction != null && compaction.needsBudget();
         RewritePlan plan = new RewritePlan(
                 topic.keptView(),
                 keeping.standingOf(topic),
@@ -249,27 +286,51 @@ public final class Keeper {
                 table.rounds().cut()::of,
                 topic.settings().compacts(),
                 followsLoss ? null : passFor(topic, isInCut),
+                scope,
                 followsLoss);
-        rewrites.start(topic, plan, this::ended);
+        rewrites.start(topic, plan, (rewritten, bytesWritten, failure) -> {
+            if (isCharged) {
+                charge(topic, bytesWritten);
+            }
+            ended(topic, bytesWritten, failure);
+        });
     }
 
-    /** A round doesn't wait for a pass that has failed before, or that full disks have no room for. */
+    private RewritePlan.Scope scopeFor(Topic topic, boolean mustMove) {
+        if (state.log.isOutOfSpace()) {
+            return RewritePlan.Scope.CUT;
+        }
+        CompactionState compaction = compactionOf(topic);
+        return mustMove
+                        || compaction == null
+                        || compaction.hasDoubled(settings.rewrites().leastDirtyBytes())
+                ? RewritePlan.Scope.TIDY
+                : RewritePlan.Scope.CHANGES;
+    }
+
+    private void charge(Topic topic, long bytesWritten) {
+        long now = environment.clock().nanos();
+        budget.charge(bytesWritten, now);
+        if (!budget.isLeft(now) && budget.isReportDue(now)) {
+            environment
+                    .events()
+                    .accept("passes for max.compaction.lag.ms, as of the topic "
+                            + topic.ref().label() + ", write more than this node allows, so they come late");
+        }
+    }
+
+    /** A round doesn't wait for a pass that has failed before, unless the disks are full. */
     private RewritePlan.@Nullable Pass passFor(Topic topic, boolean isInCut) {
         CompactionState compaction = compactionOf(topic);
         if (compaction == null
                 || !compaction.hasWork()
-                || (isInCut && failures.has(topic.hash()) && !state.log.isOutOfSpace())
-                || (state.log.isOutOfSpace()
-                        && compaction.archive().bytes() > state.table().rounds().allowanceBytes() / 2)) {
+                || (isInCut && failures.has(topic.hash()) && !state.log.isOutOfSpace())) {
             return null;
         }
-        compaction.passBegins();
+        compaction.endWait();
         return new RewritePlan.Pass(
                 compaction.oldEnoughBefore(),
                 compaction.tombstonesGoBefore(),
-                state.unfed.awaitsOldRecords(topic)
-                        ? TopicSettings.UNLIMITED
-                        : topic.settings().retentionBytes(),
                 environment.random().nextLong());
     }
 

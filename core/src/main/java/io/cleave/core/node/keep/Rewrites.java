@@ -2,6 +2,7 @@ package io.cleave.core.node.keep;
 
 import io.cleave.core.archive.Archive;
 import io.cleave.core.log.LogReader;
+import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.log.RecordPosition;
 import io.cleave.core.log.SoundEntries;
@@ -12,9 +13,14 @@ import io.cleave.core.rewrite.Rewrite;
 import io.cleave.core.rewrite.RewriteLimits;
 import io.cleave.core.rewrite.RewritePlan;
 import io.cleave.core.rewrite.RewriteSite;
+import io.cleave.core.table.FormatLevel;
+import io.cleave.core.topic.AgesInLogs;
 import io.cleave.core.topic.BatchFormat;
 import io.cleave.core.topic.LossCut;
 import io.cleave.core.topic.Topic;
+import io.cleave.core.topic.TopicRetention;
+import io.cleave.core.topic.settings.RecordAges;
+import io.cleave.core.topic.settings.TopicSetting;
 import io.cleave.core.topic.settings.TopicSettings;
 import java.util.HashSet;
 import java.util.Map;
@@ -25,6 +31,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +57,9 @@ final class Rewrites {
 
     /** By log id, for the topics that are being checked after a loss. */
     private Map<Long, CompletableFuture<SoundEntries>> soundEntries = new ConcurrentHashMap<>();
+
+    /** By log id, for the topics that are being secured. */
+    private Map<Long, CompletableFuture<LongUnaryOperator>> agedEntries = new ConcurrentHashMap<>();
 
     private long heapBytes;
 
@@ -94,11 +104,14 @@ final class Rewrites {
 
     void start(Topic topic, RewritePlan plan, Listener listener) {
         long bytes = plan.heapBytes(limits);
+        agedEntries = running.isEmpty() && !agedEntries.isEmpty() ? new ConcurrentHashMap<>() : agedEntries;
         heapBytes += bytes;
         running.add(topic.hash());
         Site site = new Site(topic, plan.pass() != null);
         state.log.afterDurable(() -> {
-            var unused = (plan.followsLoss() ? site.mend(plan) : new Rewrite(plan, site).run())
+            var unused = (plan.followsLoss()
+                            ? site.mend(plan)
+                            : site.findAges(plan).thenCompose(found -> new Rewrite(plan, site).run()))
                     .whenCompleteAsync(
                             (done, failure) -> {
                                 heapBytes -= bytes;
@@ -106,6 +119,7 @@ final class Rewrites {
                                 awaited.remove(topic.hash());
                                 if (failure != null) {
                                     site.logStarts.clear();
+                                    site.aged.clear();
                                     site.sound.values().removeIf(CompletableFuture::isCompletedExceptionally);
                                 }
                                 listener.ended(topic, site.bytesWritten, failure);
@@ -122,18 +136,46 @@ final class Rewrites {
         private final Topic topic;
         private final TopicSettings settings;
         private final boolean compacts;
+        private final Map<Long, CompletableFuture<LongUnaryOperator>> aged = agedEntries;
+        private final long clusterRetentionMs = state.table().retention().ageMs();
+        private final boolean allowsGaps = state.log.formatLevel() >= FormatLevel.SIXTH;
+        private final long startAtFirst;
 
         /** The first offset of each run of lost records, and the one after its last. */
         private final NavigableMap<Long, Long> losses = new TreeMap<>();
 
         private @Nullable Archive archive;
+        private @Nullable RecordAges ages;
         private long bytesWritten;
 
         Site(Topic topic, boolean compacts) {
             this.topic = topic;
             this.compacts = compacts;
             settings = topic.settings();
+            startAtFirst = topic.start();
             archive = topic.archive();
+        }
+
+        /** For a topic that has gone by the cluster's retention. One with a retention of its own is counting already. */
+        CompletableFuture<Void> findAges(RewritePlan plan) {
+            if (archive != null
+                    || settings.values().containsKey(TopicSetting.RETENTION_MS)
+                    || settings.retentionMs(clusterRetentionMs) != clusterRetentionMs) {
+                return CompletableFuture.completedFuture(null);
+            }
+            return CompletableFuture.completedFuture(plan.view())
+                    .thenComposeAsync(
+                            view -> AgesInLogs.of(
+                                    view,
+                                    clusterRetentionMs,
+                                    logs(),
+                                    logId -> aged.computeIfAbsent(logId, environment.logs()::agedEntries),
+                                    lane),
+                            lane)
+                    .thenAccept(found -> ages = found)
+                    .exceptionallyCompose(failure -> LostEntryException.isGoneForGood(failure)
+                            ? CompletableFuture.completedFuture(null)
+                            : CompletableFuture.failedFuture(failure));
         }
 
         /** Rewrites the topic only if a loss may have touched it. */
@@ -160,6 +202,11 @@ final class Rewrites {
         @Override
         public RewriteLimits limits() {
             return limits;
+        }
+
+        @Override
+        public boolean allowsGaps() {
+            return allowsGaps;
         }
 
         @Override
@@ -193,6 +240,9 @@ final class Rewrites {
                         state.unfed.enrol(topic);
                         topic.deleteBefore(start);
                         topic.keepWith(rewritten);
+                        if (ages != null) {
+                            TopicRetention.takeOverAges(topic, ages);
+                        }
                         archive = topic.archive();
                         store.replaceWith(topic);
                         reportLosses();
@@ -228,6 +278,7 @@ final class Rewrites {
         /** A topic that has been with another owner meanwhile is another object. */
         private boolean isCurrent() {
             return topic.equals(state.served(topic.hash()))
+                    && topic.start() >= startAtFirst
                     && Objects.equals(topic.archive(), archive)
                     && (!compacts || topic.settings().values().equals(settings.values()));
         }

@@ -12,7 +12,6 @@ import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.FeedBatch;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.Topic;
-import io.cleave.core.topic.TopicRetention;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.TopicTransactions;
 import java.time.Duration;
@@ -279,7 +278,7 @@ public final class RequestHandler {
                 state.log,
                 nowMillis);
         store.keeping.appended(topic.settings(), append.batch().remaining());
-        TopicRetention.countSize(topic);
+
         local.meter.appended(append);
         store.changed(topic);
         return new Appended(

@@ -5,9 +5,11 @@ import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.topic.BackwardMeasure;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.PartitionPage;
 import io.cleave.core.topic.RecordDeletion;
+import io.cleave.core.topic.SizeSearch;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicRetention;
 import io.cleave.core.topic.TopicStateResult;
@@ -94,7 +96,18 @@ public final class TopicTrimmer {
         state.unfed.letGoIfUnfed(topic);
     }
 
-    private boolean mayTrim(Topic topic) {
+    /** For a topic that is served here. */
+    public void applySize(Topic topic, SizeSearch search, BackwardMeasure.Result found) {
+        if (mayTrim(topic) && !store.awaitsPartitionZero(topic)) {
+            state.unfed.enrol(topic);
+            if (search.apply(found)) {
+                store.amend(topic);
+            }
+            state.unfed.letGoIfUnfed(topic);
+        }
+    }
+
+    public boolean mayTrim(Topic topic) {
         return !state.log.isOutOfSpace() || topic.archive() != null;
     }
 

@@ -1,6 +1,5 @@
 package io.cleave.core.node.state;
 
-import io.cleave.core.archive.Archive;
 import io.cleave.core.lifecycle.Losses;
 import io.cleave.core.table.Family;
 import io.cleave.core.table.Table;
@@ -111,14 +110,6 @@ public final class UnfedMembers {
         if ((feed == null || feed.queueOf(topic).feedIsMissing()) && FedOffset.letGo(topic, state.log)) {
             state.topics.put(topic, state.log.stamp());
         }
-    }
-
-    /** Whether its feed lacks records that are in its archive, or that are older than the feed. */
-    public boolean awaitsOldRecords(Topic topic) {
-        Feed feed = feedOf(topic);
-        FedOffset fed = feed == null || feed.queueOf(topic).feedIsMissing() ? null : enrolled(topic, feed);
-        Archive archive = topic.archive();
-        return fed != null && fed.fedTo() < Math.max(fed.owedFrom(), archive == null ? 0 : archive.archivedTo());
     }
 
     /** For a topic that has been {@linkplain #lookAt looked at}: whether its deletion must wait. */

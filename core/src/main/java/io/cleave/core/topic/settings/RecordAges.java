@@ -47,6 +47,14 @@ public final class RecordAges {
         return ages;
     }
 
+    /** Every record before the offset has at least this age. Call it before any counting, and for the youngest records first. */
+    public void know(long offset, long ageMs) {
+        if (!marks.isEmpty() && marks.get(0).offset() == offset) {
+            marks.remove(0);
+        }
+        marks.add(0, new Mark(offset, ageMs));
+    }
+
     public void writeTo(ByteWriter out) {
         out.varint(marks.size());
         marks.forEach(mark -> out.varint(mark.offset()).varint(mark.ageMs()));
@@ -60,7 +68,7 @@ public final class RecordAges {
     public boolean count(long end, long retentionMs, long nowNanos, long wallMillis) {
         long share = retentionMs / SHARES_OF_RETENTION;
         long elapsedMs = counting ? (nowNanos - countedAtNanos) / 1_000_000 : 0;
-        if (counting && elapsedMs < Math.max(MIN_STEP_MS, Math.min(share, MAX_STEP_MS))) {
+        if (counting && elapsedMs < Math.max(MIN_STEP_MS, stepMs(retentionMs))) {
             return false;
         }
         long passedMs = Math.max(0, Math.min(elapsedMs, wallMillis - countedAtMillis));
@@ -78,6 +86,14 @@ public final class RecordAges {
             offset = marks.remove(0).offset();
         }
         return offset;
+    }
+
+    /** A change of owner puts the counts out of step with the marks, so the last step is cut short. */
+    private long stepMs(long retentionMs) {
+        long usualMs = Math.min(retentionMs / SHARES_OF_RETENTION, MAX_STEP_MS);
+        return marks.isEmpty()
+                ? usualMs
+                : Math.min(usualMs, retentionMs - marks.get(0).ageMs());
     }
 
     private boolean markIfDue(long end, long shareMs) {

@@ -4,6 +4,7 @@ import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** How much has been appended after some of a topic's offsets, for a topic with {@code retention.bytes}. */
 public final class RecordSizes {
@@ -16,10 +17,14 @@ public final class RecordSizes {
     private static final int BASE_HEAP_BYTES = 64;
     private static final int HEAP_BYTES_PER_MARK = 40;
 
-    private record Mark(long offset, long bytesBefore) {}
+    /** The topic has all that was ever appended but so many bytes from this offset on, unless compaction has thinned them since. */
+    public record Mark(long offset, long bytesBefore) {}
 
-    /** Oldest first. */
+    /** Oldest first. The first may lie at or before the topic's start, and then says how much the topic has at most. */
     private final List<Mark> marks = new ArrayList<>(0);
+
+    /** How much had been appended when this owner last measured under the present settings, or 0. */
+    private long measuredAtBytes;
 
     public static RecordSizes read(ByteReader in) {
         RecordSizes sizes = new RecordSizes();
@@ -50,12 +55,47 @@ public final class RecordSizes {
         return marks.add(new Mark(end, bytesAppended));
     }
 
-    /** Forgets the offsets after which at least the limit has been appended, and returns the last of them, or 0. */
-    public long expire(long bytesAppended, long limit) {
+    /**
+     * The last offset after which the topic is known to have at least the limit, or 0.
+     *
+     * @param thinnedTo less may be left than was appended after an earlier offset
+     */
+    public long startFor(long bytesAppended, long limit, long thinnedTo) {
         long offset = 0;
-        while (!marks.isEmpty() && bytesAppended - marks.get(0).bytesBefore() >= limit) {
-            offset = marks.remove(0).offset();
+        for (Mark mark : marks) {
+            offset = mark.offset() >= thinnedTo && bytesAppended - mark.bytesBefore() >= limit ? mark.offset() : offset;
         }
         return offset;
+    }
+
+    public void forgetBefore(long start) {
+        while (marks.size() > 1 && marks.get(1).offset() <= start) {
+            marks.remove(0);
+        }
+    }
+
+    /** Whether the marks are too few or too old to keep the topic near its limit. */
+    public boolean needsMeasuring(long start, long bytesAppended, long limit) {
+        long atMost = bytesAppended
+                - (marks.isEmpty() || marks.get(0).offset() > start
+                        ? 0
+                        : marks.get(0).bytesBefore());
+        return atMost - limit > limit / SHARES_OF_LIMIT
+                && (measuredAtBytes == 0 || bytesAppended - measuredAtBytes > limit / MAX_MARKS);
+    }
+
+    public Optional<Mark> firstFrom(long offset) {
+        return marks.stream().filter(mark -> mark.offset() >= offset).findFirst();
+    }
+
+    /** The topic's start has moved to the mark that was found by measuring back from the origin. */
+    public void measured(Mark found, Mark origin, long bytesAppended) {
+        measuredAtBytes = bytesAppended;
+        marks.removeIf(mark -> mark.offset() < origin.offset());
+        marks.add(0, found);
+    }
+
+    public void limitHasChanged() {
+        measuredAtBytes = 0;
     }
 }

@@ -81,10 +81,17 @@ public final class Batches {
 
     /** The batch's header as it is, followed by other records in its compression. */
     public static ByteBuffer withRecords(ByteBuffer batch, ByteBuffer records) {
-        CompressionType codec = CompressionType.forId(batch.getShort(ATTRIBUTES) & CODEC_BITS);
+        return withRecords(batch, records, Compression.of(codecOf(batch)).build());
+    }
+
+    static CompressionType codecOf(ByteBuffer batch) {
+        return CompressionType.forId(batch.getShort(ATTRIBUTES) & CODEC_BITS);
+    }
+
+    static ByteBuffer withRecords(ByteBuffer batch, ByteBuffer records, Compression compression) {
         ByteBufferOutputStream bytes = new ByteBufferOutputStream(batch.limit());
         bytes.write(headerOf(batch));
-        try (OutputStream out = Compression.of(codec).build().wrapForOutput(bytes, RecordBatch.MAGIC_VALUE_V2)) {
+        try (OutputStream out = compression.wrapForOutput(bytes, RecordBatch.MAGIC_VALUE_V2)) {
             out.write(records.array(), 0, records.limit());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -156,7 +163,7 @@ public final class Batches {
     /** For many batches. LZ4 takes a buffer of the size that a frame declares, up to 4 MiB, however little it holds. */
     public static @Nullable ByteBuffer records(ByteBuffer batch, int maxBytes, BufferSupplier buffers) {
         ByteBuffer records = batch.slice(RECORDS, batch.limit() - RECORDS);
-        CompressionType codec = CompressionType.forId(batch.getShort(ATTRIBUTES) & CODEC_BITS);
+        CompressionType codec = codecOf(batch);
         if (codec == CompressionType.NONE) {
             return records;
         }

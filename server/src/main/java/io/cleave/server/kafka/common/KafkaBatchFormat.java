@@ -1,6 +1,5 @@
 package io.cleave.server.kafka.common;
 
-import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.BatchFormat;
@@ -8,7 +7,7 @@ import io.cleave.core.topic.FeedBatch;
 import io.cleave.core.topic.KeyedParts;
 import io.cleave.core.topic.StoredBatch;
 import java.nio.ByteBuffer;
-import java.util.Optional;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
@@ -42,33 +41,9 @@ public final class KafkaBatchFormat implements BatchFormat {
         }
     }
 
-    /** The base offset and the base timestamp stay, so the records' deltas still hold. */
     @Override
-    public Optional<StoredBatch> filter(StoredBatch batch, Predicate<BatchFormat.Keyed> stays) {
-        ByteWriter left = new ByteWriter(0);
-        int count = 0;
-        int lastDelta = 0;
-        long maxTimestamp = RecordBatch.NO_TIMESTAMP;
-        for (RecordCursor cursor = new RecordCursor(batch); cursor.next(); ) {
-            if (stays.test(cursor.keyed())) {
-                left.raw(cursor.bytes());
-                count++;
-                lastDelta = (int) (cursor.offset() - batch.offset());
-                maxTimestamp = Math.max(maxTimestamp, cursor.timestamp());
-            }
-        }
-        ByteBuffer whole = ByteBuffer.wrap(batch.batch());
-        if (count == 0 || count == whole.getInt(Batches.RECORD_COUNT)) {
-            return count == 0 ? Optional.empty() : Optional.of(batch);
-        }
-        ByteBuffer filtered = Batches.withRecords(whole, left.view())
-                .putInt(Batches.LAST_OFFSET_DELTA, lastDelta)
-                .putLong(Batches.MAX_TIMESTAMP, maxTimestamp)
-                .putInt(Batches.RECORD_COUNT, count);
-        if (filtered.limit() > BatchFormat.MAX_FILTERED_BYTES) {
-            throw new BatchFormat.GrowsTooLarge();
-        }
-        return Optional.of(new StoredBatch(batch.offset(), lastDelta + 1, Utils.toArray(Batches.sealed(filtered))));
+    public List<StoredBatch> filter(StoredBatch batch, Predicate<BatchFormat.Keyed> stays) {
+        return BatchFilter.filter(batch, stays);
     }
 
     @Override

@@ -27,6 +27,10 @@ final class RecordCursor {
         records = Objects.requireNonNull(Batches.records(batch, Batches.MAX_INFLATED_BYTES));
     }
 
+    void rewind() {
+        end = 0;
+    }
+
     boolean next() {
         if (end == records.limit() || Batches.isMarker(batch)) {
             return false;
@@ -42,6 +46,10 @@ final class RecordCursor {
 
     long offset() {
         return baseOffset + offsetDelta;
+    }
+
+    long timestampDelta() {
+        return timestampDelta;
     }
 
     long timestamp() {

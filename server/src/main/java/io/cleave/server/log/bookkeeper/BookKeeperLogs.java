@@ -42,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -171,6 +172,11 @@ public final class BookKeeperLogs implements Logs, CoordinatorLogs {
     @Override
     public CompletableFuture<Long> firstKept(long logId) {
         return starts.firstKept(logId);
+    }
+
+    @Override
+    public CompletableFuture<LongUnaryOperator> agedEntries(long logId) {
+        return starts.agedEntries(logId);
     }
 
     @Override

@@ -77,6 +77,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -224,6 +225,11 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     @Override
     public CompletableFuture<Long> firstLeft(long logId) {
         return reclaimed.firstLeft(logId);
+    }
+
+    @Override
+    public CompletableFuture<LongUnaryOperator> agedEntries(long logId) {
+        return starts.agedEntries(logId);
     }
 
     @Override

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -80,6 +81,16 @@ public final class LogStarts {
     /** It costs a write to the store, since only a read that follows one can't be stale. */
     public CompletableFuture<Long> firstKeptAfresh(long logId) {
         return chains.readAfresh(logId).thenApply(chain -> Math.max(chain.firstKept(), latestKnown(logId)));
+    }
+
+    /** As {@code Logs.agedEntries}. */
+    public CompletableFuture<LongUnaryOperator> agedEntries(long logId) {
+        return chains.read(logId)
+                .thenApply(chain -> ageMs -> chain.ledgers().stream()
+                        .filter(ledger -> !ledger.isOpen() && ledger.ageMs() >= ageMs)
+                        .mapToLong(Ledger::end)
+                        .max()
+                        .orElse(0));
     }
 
     private CompletableFuture<Long> withoutTheStore(long logId) {

@@ -2,10 +2,13 @@ package io.cleave.server.kafka.common;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.topic.BatchFormat;
 import io.cleave.core.topic.StoredBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -23,7 +26,7 @@ class KafkaBatchFormatTest {
     @EnumSource(CompressionType.class)
     void aFilteredBatchKeepsItsOffsetsTimesAndCodecAndEndsAtItsLastRecord(CompressionType codec) {
         StoredBatch left = format.filter(batch(codec), record -> record.offset() == 101 || record.isTombstone())
-                .orElseThrow();
+                .get(0);
 
         assertThat(describe(left)).containsExactly("101 at 30: null", "102 at 20: c");
         assertThat(left.end()).isEqualTo(103);
@@ -31,7 +34,7 @@ class KafkaBatchFormatTest {
         assertThat(served(left).firstBatch().nextOffset()).isEqualTo(103);
         assertThat(served(left).firstBatch().compressionType()).isEqualTo(codec);
         assertThat(Batches.firstAtOrAfter(left, 0, 0)).isEqualTo(new Batches.Stamp(101, 30));
-        assertThat(describe(format.filter(left, record -> record.key() != null).orElseThrow()))
+        assertThat(describe(format.filter(left, record -> record.key() != null).get(0)))
                 .containsExactly("102 at 20: c");
         assertThat(format.filter(left, record -> false)).isEmpty();
     }
@@ -45,9 +48,37 @@ class KafkaBatchFormatTest {
                         .array());
 
         assertThat(describe(
-                        format.filter(stamped, record -> record.offset() > 101).orElseThrow()))
+                        format.filter(stamped, record -> record.offset() > 101).get(0)))
                 .containsExactly("102 at 7: c", "103 at 7: d");
         assertThat(Batches.firstAtOrAfter(stamped, 8, 0)).isEqualTo(new Batches.Stamp(100, 7));
+    }
+
+    @Test
+    void aBatchThatGrowsTooLargeWhenItIsCompressedAnewIsCutIntoSeveral() {
+        SimpleRecord[] rows = new SimpleRecord[6];
+        Arrays.setAll(rows, i -> new SimpleRecord(10 - i, Utils.utf8("k" + i), noise(900_000, i)));
+        // It stands for a batch that its producer compressed far better than the default level does.
+        StoredBatch batch = new StoredBatch(
+                100,
+                rows.length,
+                Utils.toArray(MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, 20, rows)
+                        .buffer()));
+
+        List<StoredBatch> left = format.filter(batch, record -> record.offset() != 102);
+
+        assertThat(left).hasSizeGreaterThan(1).allSatisfy(each -> {
+            assertThat(each.batch().length).isLessThanOrEqualTo(BatchFormat.MAX_FILTERED_BYTES);
+            assertThat(served(each).firstBatch().nextOffset()).isEqualTo(each.end());
+            assertThat(served(each).firstBatch().baseSequence()).isEqualTo(each.offset() - 80);
+        });
+        assertThat(left.stream().flatMap(each -> describe(each).stream()))
+                .containsExactly("100 at 10: k0", "101 at 9: k1", "103 at 7: k3", "104 at 6: k4", "105 at 5: k5");
+    }
+
+    private static byte[] noise(int length, int seed) {
+        byte[] bytes = new byte[length];
+        new Random(seed).nextBytes(bytes);
+        return bytes;
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongUnaryOperator;
 
 /** Shows the {@link LogAudit} everything that a host gives the logs, and everything that they tell it. */
 record AuditedLogs(Logs real, LogAudit audit, Runnable onAppend, Host host) implements Logs {
@@ -124,6 +125,11 @@ record AuditedLogs(Logs real, LogAudit audit, Runnable onAppend, Host host) impl
     @Override
     public CompletableFuture<Long> firstKept(long logId) {
         return real.firstKept(logId);
+    }
+
+    @Override
+    public CompletableFuture<LongUnaryOperator> agedEntries(long logId) {
+        return real.agedEntries(logId);
     }
 
     @Override

@@ -88,11 +88,15 @@ final class SizeLimiter {
         return isHeldByBackup;
     }
 
+    /** What no round has released stays among them, so that one is asked for. */
     private List<Stretch> withoutHeld(List<Stretch> excess, BackupHold hold) {
         excess.forEach(stretch -> hold.limitHasReached(logOf(stretch), stretch.ledgerId()));
         List<Stretch> free = new ArrayList<>(excess);
-        isHeldByBackup = free.removeIf(stretch -> hold.forbidsDroppingBelow(
-                stretch.highest() + 1, logOf(stretch), Objects.requireNonNull(chainsByLog.get(logOf(stretch)))));
+        isHeldByBackup = free.removeIf(stretch -> stretch.highest() < released(logOf(stretch))
+                && hold.forbidsDroppingBelow(
+                        stretch.highest() + 1,
+                        logOf(stretch),
+                        Objects.requireNonNull(chainsByLog.get(logOf(stretch)))));
         return free;
     }
 
