@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.OperatorAnswer;
 import io.cleave.core.coordinator.request.OperatorRequest;
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.node.Node;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.node.state.NodeSettings;
@@ -17,8 +16,10 @@ import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
+import io.cleave.core.topic.KeptView;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.TopicAction;
+import io.cleave.core.topic.TopicView;
 import io.cleave.core.topic.settings.TopicSetting;
 import io.cleave.core.topic.settings.TopicSettings;
 import java.nio.ByteBuffer;
@@ -370,10 +371,23 @@ class FeedScenariosTest {
             f.s.world.runFor(25 * SECOND);
             f.feedsOwner.crash();
             f.s.world.runFor(5 * SECOND);
-            List<FedRecord> feed = f.feedAfterAWhile();
-            assertThat(feed).isNotEmpty();
-            KnownBug.stillShows(
-                    "feed-repeats-after-its-own-expiry", () -> assertThat(feed).hasSize(1));
+            f.s.loseNothing();
+            f.s.world.runFor(3 * SECOND);
+
+            List<TopicView> views = new ArrayList<>();
+            NodeHost heir = f.s.ownerOf(FeedClients.FEED.topic());
+            heir.call(broker -> broker.readState(
+                    Broker.NO_RING,
+                    heir.nanos(),
+                    List.of(FeedClients.FEED),
+                    results -> views.add(results.get(0).view())));
+            f.s.world.runFor(SECOND);
+            assertThat(views).singleElement().satisfies(feed -> {
+                assertThat(feed.end()).isEqualTo(1);
+                assertThat(feed).as("once its receipts have arrived").isNotInstanceOf(KeptView.class);
+            });
+            // Only a member that has been fed to its end can be deleted at once.
+            assertThat(f.s.delete(f.owner, f.member.topic())).isEqualTo(Outcome.OK);
         });
     }
 

@@ -23,7 +23,7 @@ class TopicSettingsSimulationTest {
     }
 
     @Test
-    void aTopicsOwnRetentionStopsWhileTheDisksAreFull() {
+    void aTopicsOwnRetentionGoesOnWhileTheDisksAreFull() {
         World world = new World(0, null);
         Cluster cluster = new Cluster(world, ClusterShape.plain());
         cluster.await("the ring is dealt out", cluster::isAtRest, Cluster.RECOVERY_BOUND);
@@ -37,7 +37,7 @@ class TopicSettingsSimulationTest {
         cluster.fakeLogs().fillDisks();
         world.runFor(20 * SECOND);
 
-        assertThat(topic.isEmpty()).isFalse();
+        assertThat(topic.isEmpty()).isTrue();
     }
 
     private static void run(long seed, @Nullable Consumer<String> trace) {

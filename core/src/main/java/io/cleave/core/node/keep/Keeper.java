@@ -182,6 +182,7 @@ public final class Keeper {
         for (Topic topic : found) {
             if (state.serves(topic.hash())) {
                 onPatrol.accept(topic);
+                keeping.stalledFeeds.lookAt(topic, now);
                 lookAfter(topic, now, wallMillis);
                 keptBytesSoFar += sizes.keptBytesOf(topic);
             }
@@ -190,6 +191,7 @@ public final class Keeper {
             keptBytes = keptBytesSoFar;
             keptBytesSoFar = 0;
             sizes.patrolHasEnded(now);
+            keeping.stalledFeeds.forgetThoseThatLeft();
         }
         // After the last hash this wraps to the first.
         nextHash = through + 1;
@@ -208,7 +210,7 @@ public final class Keeper {
         if (!isKept(topic) || !keeping.demandGate() || state.log.isOutOfSpace()) {
             return;
         }
-        if (!keeping.mustKeep(topic.settings())) {
+        if (!keeping.mustKeep(topic)) {
             letLapse(topic);
             return;
         }
@@ -222,7 +224,7 @@ public final class Keeper {
     }
 
     private boolean isKept(Topic topic) {
-        return topic.archive() != null || keeping.mustKeep(topic.settings());
+        return topic.archive() != null || keeping.mustKeep(topic);
     }
 
     private boolean isDue(Topic topic, long now) {

@@ -154,7 +154,7 @@ final class RoundSweep {
     }
 
     private boolean mayNeedEntries(Topic topic) {
-        return topic.heldFrom() < topic.end() && (topic.archive() != null || keeping.mustKeep(topic.settings()));
+        return topic.heldFrom() < topic.end() && (topic.archive() != null || keeping.mustKeep(topic));
     }
 
     private void check() {

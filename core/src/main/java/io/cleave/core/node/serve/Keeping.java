@@ -16,6 +16,8 @@ public final class Keeping {
     /** A topic counts as fleeting if the cluster's retention is this many times its own. */
     private static final int FLEETING_SHARE = 4;
 
+    public final StalledFeeds stalledFeeds;
+
     private final OwnerState state;
     private final Set<Long> awaited = new LinkedHashSet<>();
     private boolean wantsGate;
@@ -24,6 +26,7 @@ public final class Keeping {
 
     Keeping(OwnerState state) {
         this.state = state;
+        stalledFeeds = new StalledFeeds(state);
     }
 
     /** Below level 3 the cluster's retention limits a topic's own. Other settings show that this table is out of date. */
@@ -34,8 +37,12 @@ public final class Keeping {
         return settings.outlive(reclaimAgeMs, table.retention().ageMs());
     }
 
+    public boolean mustKeep(Topic topic) {
+        return mustKeep(topic.settings()) || stalledFeeds.include(topic);
+    }
+
     public RewritePlan.Standing standingOf(Topic topic) {
-        return RewritePlan.Standing.of(topic, state.table().tableEpoch(), mustKeep(topic.settings()));
+        return RewritePlan.Standing.of(topic, state.table().tableEpoch(), mustKeep(topic));
     }
 
     /** Whether expiry waits for owners' reports. If it doesn't, the lease holder is asked for that. */

@@ -102,6 +102,10 @@ public final class TopicStore {
         return topic.partition() > 0 && topic.settings().version() < state.firstSettingsVersion();
     }
 
+    long reserveBytes() {
+        return environment.logs().diskUsage().reserveBytes();
+    }
+
     boolean hasRoomForTopic() {
         return state.topicHeapBytes() < memory.limitBytes();
     }

@@ -27,11 +27,19 @@ public final class TopicTrimmer {
 
     private static final int TOPICS_PER_PAGE = 2048;
 
+    /** An ordinary topic's new start frees no space, so on full disks an owner spends only one such share on those. */
+    private static final int SHARES_OF_RESERVE = 32;
+
+    /** The writes of one moment share a sync, which can waste a block. */
+    private static final int SYNC_BYTES = 4096;
+
     private final OwnerState state;
     private final RequestHandler handler;
     private final TopicStore store;
     private final Clock clock;
     private final TopicOrdering ordering;
+    private long bytesOnFullDisks;
+    private long wroteAtNanos;
 
     public TopicTrimmer(
             OwnerState state, RequestHandler handler, TopicStore store, TopicOrdering ordering, Clock clock) {
@@ -80,18 +88,25 @@ public final class TopicTrimmer {
         return new PartitionPage(found, through);
     }
 
-    /** For a topic that is served here. On full disks it writes only a kept topic's new start, since nothing else frees space. */
+    /** For a topic that is served here. On full disks it writes only new starts. */
     public void applyRetention(Topic topic, long nowNanos, long wallMillis) {
         long start = topic.start();
-        if (mayTrim(topic)) {
+        bytesOnFullDisks = state.log.isOutOfSpace() ? bytesOnFullDisks : 0;
+        boolean mayWrite = mayTrim(topic) || bytesOnFullDisks < store.reserveBytes() / SHARES_OF_RESERVE;
+        if (mayWrite) {
             state.unfed.enrol(topic);
         }
-        if (mayTrim(topic)
+        if (mayWrite
                 && (!store.keeping.retentionMayHaveChanged()
                         || topic.settings().values().containsKey(TopicSetting.RETENTION_MS))
                 && TopicRetention.apply(topic, state.table().retention().ageMs(), nowNanos, wallMillis)
                 && (!state.log.isOutOfSpace() || topic.start() > start)) {
+            long loggedBefore = store.bytesLogged();
             store.amend(topic);
+            if (!mayTrim(topic)) {
+                bytesOnFullDisks += store.bytesLogged() - loggedBefore + (nowNanos == wroteAtNanos ? 0 : SYNC_BYTES);
+                wroteAtNanos = nowNanos;
+            }
         }
         state.unfed.letGoIfUnfed(topic);
     }

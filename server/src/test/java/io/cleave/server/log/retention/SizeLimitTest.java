@@ -4,7 +4,6 @@ import static io.cleave.server.log.LogCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.log.BackupMark;
 import io.cleave.core.metrics.LatencyTotal;
 import io.cleave.core.table.Change;
@@ -272,8 +271,14 @@ class SizeLimitTest {
         limitTo(26);
 
         assertThat(cluster.chain(young).firstKept()).isZero();
-        long used = bytesOnDisk();
-        KnownBug.stillShows("rebuilt-disk-exceeds-limit", () -> assertThat(used).isLessThan(26L * ENTRY_BYTES));
+        assertThat(bytesOnDisk()).isLessThan(26L * ENTRY_BYTES);
+        cluster.restart(DISK);
+        assertThat(store().firstMissing(cluster.lastLedger(young).id(), 0)).isEqualTo(young.appended);
+        assertThat(store().damagedLedgers()).isEmpty();
+
+        // What was stored again still goes in the order of its age.
+        limitTo(23);
+        assertThat(cluster.chain(young).firstKept()).isZero();
     }
 
     /** The close stores between one and all five of the last batch again, in a file of their own. */

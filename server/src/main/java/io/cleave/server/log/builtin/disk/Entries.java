@@ -47,6 +47,10 @@ public interface Entries {
 
     List<Stretch> stretchesIn(FileId file, long partBytes) throws IOException;
 
+    default boolean storeAgain(FileId file) throws IOException, InterruptedException {
+        return false;
+    }
+
     void beginAnotherFile() throws IOException;
 
     Map<FileId, Long> fileSizes() throws IOException;

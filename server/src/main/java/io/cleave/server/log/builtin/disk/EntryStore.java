@@ -31,6 +31,8 @@ public final class EntryStore implements Entries, AutoCloseable {
     /** A smaller entry is read again for each of its records, and so is worth its place in the page cache. */
     public static final int LARGE_ENTRY_BYTES = 8 << 10;
 
+    private static final int BYTES_STORED_AGAIN_PER_SYNC = 256 << 10;
+
     /** Where an entry's first byte lies. */
     public record Location(Path file, long offset) {}
 
@@ -250,6 +252,34 @@ public final class EntryStore implements Entries, AutoCloseable {
             old.put(file, index.idsIn(file).keySet());
         }
         return old;
+    }
+
+    /** Copies a finished file's entries to the current one, a little with each sync. Says whether none is read from it any more. */
+    @Override
+    public boolean storeAgain(FileId file) throws IOException, InterruptedException {
+        long unsyncedBytes = 0;
+        try (ReadAheadBuffer readAhead = beginVisit()) {
+            for (FileLocation place : index.placesIn(file)) {
+                ByteBuf entry = read(readAhead, place);
+                try {
+                    if (!offer(entry, () -> {})) {
+                        return false;
+                    }
+                } finally {
+                    entry.release();
+                }
+                unsyncedBytes += place.length();
+                if (unsyncedBytes >= BYTES_STORED_AGAIN_PER_SYNC) {
+                    unsyncedBytes = 0;
+                    if (!awaitStored(accepted())) {
+                        return false;
+                    }
+                }
+            }
+            return awaitStored(accepted()) && index.placesIn(file).isEmpty();
+        } finally {
+            contents.removed(file);
+        }
     }
 
     /** Blocks for a second or so. */

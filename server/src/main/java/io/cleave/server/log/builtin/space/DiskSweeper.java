@@ -89,6 +89,9 @@ public final class DiskSweeper implements Sweeper {
         if (scrapes) {
             deleteEmptiedFiles(retention, lookup);
         }
+        if (cuts && needsRoom(retention)) {
+            FilePacker.pack(bookie, retention, stretches(retention), lookup);
+        }
         awaitsBackup = isHeld
                 && (bookie.space().usage().level() != DiskUsage.Level.OK
                         || retention.isExceededBy(fileBytes() - retention.maxBytes() / 4));
