@@ -3,6 +3,10 @@ package io.cleave.core.rewrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.Examples;
+import io.cleave.core.archive.Archive;
+import io.cleave.core.archive.Cleaned;
+import io.cleave.core.archive.Extent;
+import io.cleave.core.archive.Gaps;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.item.ItemCodec;
@@ -19,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -36,6 +41,9 @@ class ArchiveExamplesTest {
             EnumSet.range(TopicSetting.RETENTION_BYTES, TopicSetting.REMOTE_STORAGE_ENABLE).stream()
                     .collect(Collectors.toMap(
                             setting -> setting, setting -> 40L + setting.key().length())));
+
+    private static final Archive WITH_A_GAP =
+            new Archive(1, 9, 90, Cleaned.NOTHING, Extent.gap(4, 9, 5), List.of(), new Gaps(4, 9));
 
     @BeforeAll
     static void write() throws IOException {
@@ -63,6 +71,9 @@ class ArchiveExamplesTest {
             Topic topic = (Topic) ItemCodec.read(new ByteReader(Objects.requireNonNull(examples.get("topic"))))
                     .item();
 
+            if (examples.containsKey("gap")) {
+                assertThat(Archive.read(new ByteReader(examples.get("gap")))).isEqualTo(WITH_A_GAP);
+            }
             assertThat(topic.settings()).isEqualTo(SETTINGS);
             assertThat(LoneTopic.read(topic.view(), logs))
                     .isEqualTo(IntStream.rangeClosed(0, ARCHIVED).boxed().toList());
@@ -90,6 +101,8 @@ class ArchiveExamplesTest {
         for (int entry = 0; entry < lone.entries.size(); entry++) {
             written.add("entry " + entry, lone.entries.get(entry));
         }
-        return written;
+        ByteWriter withGap = new ByteWriter(0);
+        WITH_A_GAP.writeTo(withGap);
+        return written.add("gap", withGap.toBytes());
     }
 }
