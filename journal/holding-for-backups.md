@@ -14,7 +14,7 @@ These were reasoned about. Only the last was built.
 | Wait until a disk is full, or the backup is as old as the retention | Disks never fill for a forgotten backup. | Compacted records never expire, so the backup is spoiled without anybody's consent, and most likely when its job has been failing. |
 | Have a restore find the new copies | It needs no space. | They lie in ledgers that the backup doesn't know, whose ends and order were in the lost store. |
 | Wait in every cluster that has the gate | It is the simplest. | A restore turns the gate on and leaves a mark, so a cluster that never had a kept topic would stop expiring. |
-| Wait whenever a round's sweep has met kept records | It needs no format level, and ends when the last kept topic is deleted. | Disks fill if backups stop. |
+| Wait whenever a round's sweep has met kept records | It needs no format level, and ends [a round after](bugs/deleted-kept-topic-spoils-backup.md) the last kept topic is deleted. | Disks fill if backups stop. |
 
 Full disks refuse appends and lose nothing, and the status names the backup long before. So the last was chosen, with `cleave table forget-backup` as the operator's way out.
 
@@ -25,7 +25,7 @@ A first plan stored in the table whether the gate was only a precaution. That wo
 Reading the code showed a second way to spoil a backup, which needs no kept topic. A restore replays each log from a checkpoint, and that reaches the retention before the records that follow it.
 So the mark lists where each replay begins, and `Expirer` keeps the logs from there until the backup is as old as the retention. That delays those ledgers by the checkpoint's age at the backup, and no more. `RetentionTest` shows it.
 
-A size limit doesn't wait for that in a cluster without kept records. Its operator has confirmed that records of any age may go, and one backup would otherwise switch the limit off. The restore's forecast says so.
+A size limit [waits in the same way](bugs/size-limit-takes-backups-checkpoint.md), until it comes to entries from after the backup.
 
 ## A run on real processes
 

@@ -1,13 +1,15 @@
-# Deleted records of a kept topic keep the size limit off
+# Deleted records of a kept topic kept the size limit off
 
-Status: open.
+Status: fixed.
 
 **Found by** independent testing.
 
 **How it showed.** The status said that long-lived topics held 50 MiB when they held 2 MB, and the limit was not applied.
 
-**Cause.** `Topic.keptBytes` counts the whole archive until the start has passed all of it.
+**Cause.** The whole archive counted until the start had passed all of it.
 
-**Fix.** None has been tried. It should count only the part from the start on.
+**Fix.** `SizeChecks` measures the deleted part from the archive's lists. A guess from the offsets would be far out for records of uneven sizes.
 
-**Test.** `KeptBytesTest.deletedRecordsDoNotCount` is marked as expected to fail.
+**Test.** `KeptBytesTest.deletedRecordsDoNotCount`.
+
+**Cost.** A few reads whenever such a topic's start moves, and at each new owner.

@@ -1,14 +1,15 @@
-# A topic's own retention stops while the disks are full
+# A topic's own retention stopped while the disks were full
 
-Status: settled.
+Status: fixed.
 
-An independent tester of the storage found it by reading, and a simulated cluster shows it.
+**Found by** independent testing, by reading.
 
-**The cause.** A topic's new start has to be written to the log, and only the reserve is left. It would free no space.
+**How it showed.** Records stayed readable beyond their topic's `retention.ms`.
 
-**The fix.** None. Writing starts into the reserve for as long as the disks stay full would use up the room that failovers and expiry need. Showing a start that isn't
-stored would let deleted records come back after a failover.
+**Cause.** A new start has to be written to the log, and only the reserve is left. Showing a start that isn't stored would let records come back after a failover.
 
-**The test.** `TopicSettingsSimulationTest.aTopicsOwnRetentionStops…`.
+**Fix.** Each owner may spend a 32nd of its reserve on such starts. It was first thought that they would use the reserve up, but full disks take no appends, so each topic needs only a few.
 
-**How it was settled.** It is deliberate, and errs on the safe side. So it is [documented as behaviour](../../docs/reference/topic-settings.md#a-topics-own-retention), and the test asserts it.
+**Test.** `TopicSettingsSimulationTest.aTopicsOwnRetentionGoesOn…`.
+
+**Cost.** That share of the reserve. A node with very many such topics can use it up, and their retention then waits for room.

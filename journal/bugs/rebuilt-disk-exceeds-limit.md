@@ -1,15 +1,17 @@
-# A rebuilt disk can hold twice the size limit
+# A rebuilt disk could hold twice the size limit
 
-Status: open.
+Status: fixed.
 
-It is the price of [deleting the oldest records first](size-limit-after-disk-replacement.md) after a disk is replaced.
+**Found by** reading the code.
 
-**The cause.** Repair puts old and young entries into the same files, and a file is freed only when all of its entries have gone.
+**How it showed.** After [the oldest records had gone](size-limit-after-disk-replacement.md), no file of the disk was empty.
 
-**The fix.** None. Deleting young records to empty such files was the earlier, worse bug. Copying the kept entries into new files would need room on a disk that
-is short of it, and would spoil the order of arrival, by which the limit dates entries.
+**Cause.** Repair puts old and young entries into the same files, and a file is freed only when all of its entries have gone.
 
-**The test.** `SizeLimitTest.aRebuiltDiskWhoseFilesMix…` is expected to fail.
+**Fix.** When several files are a quarter unused, and that keeps the disk an eighth over the limit, `FilePacker` stores their other entries again and deletes them.
 
-Known issue: after a disk is replaced, its files can take up to twice the size limit, until the records that it was rebuilt with have gone. If the disk fills, it
-takes no appends meanwhile. Nothing is lost. Lower the limit to under half of the disk before you replace one, if it must not fill.
+**Test.** `SizeLimitTest.aRebuiltDiskWhoseFilesMix…`.
+
+**Cost.** It copies up to three bytes for each that it frees, and uses one file's worth of the reserve.
+
+This was first rejected for spoiling the order of arrival. But the limit already dates entries that came late by their ledgers and by their writer's later entries, so only files of ended ledgers are packed.

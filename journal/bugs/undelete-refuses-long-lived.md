@@ -1,13 +1,17 @@
-# `cleave topic undelete` refuses a long-lived topic whose records are still on disk
+# `cleave topic undelete` refused a long-lived topic whose records were still on disk
 
-Status: open.
+Status: fixed.
 
-**Found by** independent testing of a fix.
+**Found by** independent testing.
 
-**How it showed.** An emptied topic that was then given `retention.ms=-1` got 0 of 20 records back, and all 20 once its retention was a day.
+**How it showed.** An emptied topic that was then given `retention.ms=-1` got 0 of 20 records back.
 
-**Cause.** A kept topic's index may lead into logs that have been reclaimed below its start, so the command refuses all kept topics.
+**Cause.** A kept topic's index may lead into logs that have been reclaimed below its start, so the command refused all kept topics.
 
-**Fix.** None yet. The message and the steps no longer say that the records have gone.
+**Fix.** The topic drops its empty archive and is secured anew, which moves its start past whatever has gone.
 
-**Tests.** None yet.
+**Test.** `RewriteScopeTest.aKeptTopicThatAMisreadLimitEmptied…`.
+
+**Cost.** None.
+
+A topic with live records in its archive is still refused. If a round moved those, the older hidden ones were in the same cut. If a pass did, the hidden ones could bring deleted keys back.

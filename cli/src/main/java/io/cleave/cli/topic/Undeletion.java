@@ -46,6 +46,7 @@ final class Undeletion {
         return AdminException.invalid(
                 "this topic's records can't be given back as things are. That takes a retention.bytes"
                         + " that commit 3aceeb6 showed as 0 and nobody has set since, this version on every node and gateway,"
-                        + " and a topic whose records aren't rewritten; see docs/operating/upgrading.md");
+                        + " no feed that was declared after the records were written, and no later records that have been rewritten;"
+                        + " see docs/operating/upgrading.md");
     }
 }

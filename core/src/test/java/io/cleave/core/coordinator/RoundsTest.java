@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.OperatorAnswer;
 import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.log.BackupMark;
 import io.cleave.core.log.DiskUsage;
 import io.cleave.core.log.ExpiryWish;
@@ -215,6 +216,26 @@ class RoundsTest {
         assertThat(stage.overview().expiry().holdUps()).isEmpty();
         stage.run(30_000);
         assertThat(stage.overview().expiry().holdUps()).hasSize(1);
+    }
+
+    @Test
+    void aBackupFreesAllThatTheSizeLimitWantedWellBeforeIt() {
+        stage.ask(new OperatorRequest.SetRetention(null, GIB, true, "ada"));
+        forSize = true;
+        takeBackup();
+        beginRound();
+        wishedBelow = 2 * OLD_ENTRIES;
+        for (int second = 0; second < 10; second++) {
+            sweep(0, 1, 2);
+            stage.run(1000);
+        }
+
+        takeBackup();
+        stage.run(GRAIN_MS);
+
+        assertThat(droppable()).isPositive();
+        KnownBug.stillShows(
+                "regular-backups-lift-size-limit", () -> assertThat(droppable()).isEqualTo(wishedBelow));
     }
 
     @Test

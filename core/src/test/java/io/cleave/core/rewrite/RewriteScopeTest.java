@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cleave.core.archive.Archive;
 import io.cleave.core.archive.Cleaned;
 import io.cleave.core.archive.Extent;
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.log.RecordPosition;
 import io.cleave.core.topic.CompactionState;
 import io.cleave.core.topic.KeptView;
@@ -65,7 +66,9 @@ class RewriteScopeTest {
 
         assertThat(state.isPassDue(1 << 20, true, 0)).isFalse();
         assertThat(state.isPassDue(1 << 20, true, 4 * SECOND)).isFalse();
-        assertThat(state.isPassDue(1 << 20, false, 5 * SECOND)).isFalse();
+        KnownBug.stillShows(
+                "max-lag-is-no-limit",
+                () -> assertThat(state.isPassDue(1 << 20, false, 5 * SECOND)).isTrue());
         assertThat(state.isPassDue(1 << 20, true, 5 * SECOND)).isTrue();
     }
 

@@ -18,8 +18,10 @@ import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.KeptView;
 import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.TopicView;
+import io.cleave.core.topic.settings.SettingsEdit;
 import io.cleave.core.topic.settings.TopicSetting;
 import io.cleave.core.topic.settings.TopicSettings;
 import java.nio.ByteBuffer;
@@ -103,6 +105,24 @@ class FeedScenariosTest {
                 }
                 return false;
             });
+        }
+
+        TopicView viewOf(PartitionRef ref) {
+            List<TopicView> views = new ArrayList<>();
+            NodeHost node = s.ownerOf(ref.topic());
+            node.call(broker -> broker.readState(
+                    Broker.NO_RING,
+                    node.nanos(),
+                    List.of(ref),
+                    results -> views.add(results.get(0).view())));
+            s.world.runFor(SECOND);
+            return views.get(0);
+        }
+
+        void deleteRecordsBefore(long offset) {
+            owner.call(broker ->
+                    broker.deleteRecords(Broker.NO_RING, List.of(new RecordDeletion(member, offset)), results -> {}));
+            s.world.runFor(SECOND);
         }
 
         List<FedRecord> feedAfterAWhile() {
@@ -396,20 +416,34 @@ class FeedScenariosTest {
             f.s.loseNothing();
             f.s.world.runFor(3 * SECOND);
 
-            List<TopicView> views = new ArrayList<>();
-            NodeHost heir = f.s.ownerOf(FeedClients.FEED.topic());
-            heir.call(broker -> broker.readState(
-                    Broker.NO_RING,
-                    heir.nanos(),
-                    List.of(FeedClients.FEED),
-                    results -> views.add(results.get(0).view())));
-            f.s.world.runFor(SECOND);
-            assertThat(views).singleElement().satisfies(feed -> {
-                assertThat(feed.end()).isEqualTo(1);
-                assertThat(feed).as("once its receipts have arrived").isNotInstanceOf(KeptView.class);
-            });
+            TopicView feed = f.viewOf(FeedClients.FEED);
+            assertThat(feed.end()).isEqualTo(1);
+            assertThat(feed).as("once its receipts have arrived").isNotInstanceOf(KeptView.class);
             // Only a member that has been fed to its end can be deleted at once.
             assertThat(f.s.delete(f.owner, f.member.topic())).isEqualTo(Outcome.OK);
+        });
+    }
+
+    @Test
+    void aMemberIsNotUndeletedBehindItsFeed() {
+        Scenario.idle(ClusterShape.plain(), s -> {
+            Family f = new Family(s);
+            f.append();
+            TopicOrder misread = TopicOrder.toConfigure(
+                    f.member, new SettingsEdit(Map.of(TopicSetting.RETENTION_BYTES, 0L), Set.of()));
+            f.owner.call(broker -> broker.manage(
+                    List.of(misread),
+                    asked -> f.owner.call(
+                            again -> again.manage(List.of(misread.withTicketFrom(asked.get(0))), done -> {}))));
+            s.world.runFor(SECOND);
+            f.deleteRecordsBefore(1);
+            f.deleteRecordsBefore(RecordDeletion.UNDO);
+            assertThat(f.viewOf(f.member).deletedBefore()).isZero();
+
+            f.deleteRecordsBefore(1);
+            f.clients.declareToAll();
+            f.deleteRecordsBefore(RecordDeletion.UNDO);
+            assertThat(f.viewOf(f.member).deletedBefore()).isEqualTo(1);
         });
     }
 

@@ -20,10 +20,13 @@ public final class StalledFeeds {
     /** A size limit can take records of any age. */
     private static final Duration PATIENCE_UNDER_A_SIZE_LIMIT = Duration.ofMinutes(1);
 
+    /** Earlier owners may have waited for any length of time. */
+    private static final Duration PATIENCE_OF_AN_HEIR = Duration.ofMinutes(3);
+
     private static final Duration LEAST_PATIENCE = Duration.ofMillis(250);
 
     /** The cursor has yet to reach what was the end at that time. */
-    private record Wait(Topic feed, long end, long sinceNanos, boolean isLong) {}
+    private record Wait(Topic feed, long end, long sinceNanos, boolean isLong, boolean isInherited) {}
 
     private final OwnerState state;
     private final Map<Long, Wait> waits = new HashMap<>();
@@ -44,18 +47,27 @@ public final class StalledFeeds {
         }
         Wait wait = waitOf(topic);
         if (cursor.deliveredTo() >= topic.end()) {
-            waits.remove(topic.hash());
+            waits.put(topic.hash(), new Wait(topic, topic.end(), nowNanos, false, false));
         } else if (wait == null) {
             // An earlier owner may have kept it for this reason.
             Archive archive = topic.archive();
-            waits.put(topic.hash(), new Wait(topic, topic.end(), nowNanos, archive != null && !archive.hasLapsed()));
+            waits.put(
+                    topic.hash(),
+                    new Wait(topic, topic.end(), nowNanos, archive != null && !archive.hasLapsed(), true));
         } else {
-            boolean hasBeenLong = nowNanos - wait.sinceNanos() >= patience().toNanos();
+            long waitedNanos = nowNanos - wait.sinceNanos();
+            boolean hasBeenLong = waitedNanos >= patience().toNanos()
+                    || (wait.isInherited() && waitedNanos >= PATIENCE_OF_AN_HEIR.toNanos());
             waits.put(
                     topic.hash(),
                     cursor.deliveredTo() >= wait.end()
-                            ? new Wait(topic, topic.end(), nowNanos, hasBeenLong)
-                            : new Wait(topic, wait.end(), wait.sinceNanos(), wait.isLong() || hasBeenLong));
+                            ? new Wait(topic, topic.end(), nowNanos, wait.isLong() && hasBeenLong, false)
+                            : new Wait(
+                                    topic,
+                                    wait.end(),
+                                    wait.sinceNanos(),
+                                    wait.isLong() || hasBeenLong,
+                                    wait.isInherited()));
         }
     }
 

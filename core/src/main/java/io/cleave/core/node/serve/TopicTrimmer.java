@@ -135,10 +135,15 @@ public final class TopicTrimmer {
         }
         state.unfed.enrol(topic);
         long offset = deletion.beforeOffset();
-        if (offset == RecordDeletion.UNDO ? TopicRetention.undelete(topic) : topic.deleteBefore(offset)) {
+        if (offset == RecordDeletion.UNDO ? undelete(topic) : topic.deleteBefore(offset)) {
             state.unfed.letGoIfUnfed(topic);
             store.amend(topic);
         }
         return new TopicStateResult(Outcome.OK, topic.view());
+    }
+
+    /** A feed can't take records that lie before those it has, and would lack them without a notice. */
+    private boolean undelete(Topic topic) {
+        return topic.start() > 0 && !state.unfed.mayHavePassedOver(topic) && TopicRetention.undelete(topic);
     }
 }

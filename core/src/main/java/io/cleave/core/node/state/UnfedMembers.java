@@ -122,6 +122,14 @@ public final class UnfedMembers {
                 && !feed.queueOf(topic).feedIsMissing();
     }
 
+    /** Whether the topic has a feed that is younger than some of its records, and so may have passed over deleted ones. */
+    public boolean mayHavePassedOver(Topic topic) {
+        Feed feed = feedOf(topic);
+        return feed != null
+                && !feed.queueOf(topic).feedIsMissing()
+                && enrolled(topic, feed).owedFrom() > 0;
+    }
+
     /** Whether its appends must wait. */
     public boolean holdsBack(String topic) {
         for (int i = 0; i < feeds.size(); i++) {
