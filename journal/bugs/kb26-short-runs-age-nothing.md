@@ -16,3 +16,6 @@ It was known by reasoning, and a test of retention's schedule confirms it.
 The slow growth of a node's heap that [the same soak](../retention.md) showed wasn't looked for again.
 
 **How it was settled.** It is deliberate, and errs on the safe side. So it is [documented as behaviour](../../docs/operating/routine.md#changing-the-retention), and the test asserts it.
+
+**Looked at again.** A process can vouch only for the time of its own monotonic clock, and that doesn't survive a restart. So all time between runs could be counted only by a date, and a store whose clock jumps forward looks exactly like a long stop.
+No fix can therefore count it and also never delete early. What could be gained is the runs themselves that are shorter than three minutes, by passes during each start's failover. That wasn't built.
