@@ -148,12 +148,23 @@ public final class NodeAuthenticator implements Authenticator, AutoCloseable {
                 throttleOf(account.reads()),
                 throttleOf(account.others()),
                 bytes -> account.writes().chargeGroups(bytes, System.nanoTime()),
-                bytes -> account.writes().chargeTopics(bytes, System.nanoTime()));
+                bytes -> account.writes().chargeTopics(bytes, System.nanoTime()),
+                bytes -> account.writes().chargeCommits(bytes, System.nanoTime()));
         account.principal().setThrottles(quota.limitsBytes() ? throttles : null);
     }
 
     private static Throttle throttleOf(RateLimiter limiter) {
-        return bytes -> limiter.charge(bytes, System.nanoTime());
+        return new Throttle() {
+            @Override
+            public long charge(int bytes) {
+                return limiter.charge(bytes, System.nanoTime());
+            }
+
+            @Override
+            public long bytesPerSecond() {
+                return limiter.wholeQuota();
+            }
+        };
     }
 
     /** Ends the principals whose tokens have gone or have another scope now. */

@@ -38,6 +38,11 @@ enum AppendVerdict {
         return this == TOO_MANY_PRODUCERS || this == DISK_FULL;
     }
 
+    /** Whether the node works, and the fault is the batch's. That one isn't sent again, so there is nothing to wait for. */
+    boolean judgesTheBatch() {
+        return this == TOO_LARGE || this == REJECTED;
+    }
+
     static AppendVerdict of(Errors error) {
         return switch (error) {
             case NONE -> STORED;
@@ -51,6 +56,7 @@ enum AppendVerdict {
                     UNKNOWN_TOPIC_OR_PARTITION,
                     RECORD_LIST_TOO_LARGE,
                     INVALID_RECORD,
+                    INVALID_TIMESTAMP,
                     CORRUPT_MESSAGE,
                     POLICY_VIOLATION,
                     TOPIC_AUTHORIZATION_FAILED -> REJECTED;

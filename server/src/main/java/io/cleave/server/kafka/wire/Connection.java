@@ -5,7 +5,6 @@ import io.cleave.server.kafka.clients.ClientKind;
 import io.cleave.server.kafka.clients.WrongNodeDetector;
 import io.cleave.server.kafka.memory.IdleConnections;
 import io.cleave.server.kafka.memory.Limits;
-import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.kafka.wire.OpenRequests.Slot;
 import io.cleave.server.net.PendingChannels;
@@ -44,9 +43,6 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     /** The same, if it has asked nothing but ApiVersions. */
     private static final Duration DISPENSABLE_IF_UNUSED = Duration.ofSeconds(1);
 
-    private static final Duration TIMEOUT = Duration.ofSeconds(30);
-    private static final Duration TIMEOUT_WHILE_OTHERS_WAIT = Duration.ofSeconds(2);
-
     private final Channel channel;
     private final WrongNodeDetector wrongNode = new WrongNodeDetector();
     private final ClientKind clientKind = new ClientKind();
@@ -79,7 +75,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         inbox = new Inbox(this, channel, open);
         outbox = new Outbox(this, channel, open);
         place = budgets.idle().new Entry(principal.name(), () -> post(() -> PendingChannels.drop(channel)));
-        watchdog = channel.eventLoop().scheduleWithFixedDelay(this::dropIfStalled, 1, 1, TimeUnit.SECONDS);
+        watchdog = channel.eventLoop().scheduleWithFixedDelay(guarded(this::dropIfStalled), 1, 1, TimeUnit.SECONDS);
     }
 
     @Override
@@ -216,7 +212,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     void schedule(Duration delay, Runnable task) {
-        var unused = channel.eventLoop().schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
+        var unused = channel.eventLoop().schedule(guarded(task), delay.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     /** From any thread. */
@@ -275,20 +271,20 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void dropIfStalled() {
-        outbox.excuseHeldAnswers();
+        inbox.tick();
+        outbox.tick();
         place.setIdle(outbox.isEmpty()
                 && !inbox.isThrottled()
                 && hasHadNothingToDoFor(used ? DISPENSABLE : DISPENSABLE_IF_UNUSED));
-        Slot arriving = inbox.arriving();
-        if (arriving != null && isOlder(inbox.progressAtNanos(), timeout(arriving.budget))) {
+        if (inbox.hasStalled()) {
             hangUp("its request is arriving too slowly");
-        } else if (!outbox.isEmpty() && isOlder(outbox.progressAtNanos(), timeout(budgets.responses()))) {
+        } else if (outbox.hasStalled()) {
             hangUp("it isn't taking its responses");
         } else if (open.isStuckOnAppend(nanos() - ForgottenRequests.AFTER.toNanos())) {
             hangUp("its append went unanswered");
         } else if (hasHadNothingToDoFor(IDLE)) {
             channel.close();
-        } else if (open.hasFetchInTheWay(nanos() - TIMEOUT_WHILE_OTHERS_WAIT.toNanos())) {
+        } else if (open.hasFetchInTheWay(nanos() - Progress.PATIENCE_WHILE_OTHERS_WAIT.toNanos())) {
             handler.hurry();
         } else {
             retirable.tick();
@@ -299,16 +295,24 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         return open.isEmpty() && !inbox.isAwaitingBudget() && isOlder(outbox.progressAtNanos(), time);
     }
 
-    private static Duration timeout(MemoryPool budget) {
-        return budget.isContended() ? TIMEOUT_WHILE_OTHERS_WAIT : TIMEOUT;
-    }
-
     private boolean isOlder(long sinceNanos, Duration limit) {
         return nanos() - sinceNanos > limit.toNanos();
     }
 
     long nanos() {
         return channel.eventLoop().ticker().nanoTime();
+    }
+
+    /** A timer keeps its exception to itself, and a repeated one never runs again. The client would wait for work that is left undone. */
+    private Runnable guarded(Runnable timer) {
+        return () -> {
+            try {
+                timer.run();
+            } catch (RuntimeException e) {
+                LOG.error("A timer of the connection from {} failed", channel.remoteAddress(), e);
+                hangUp(e.toString());
+            }
+        };
     }
 
     /** False if the node is stopping. */
