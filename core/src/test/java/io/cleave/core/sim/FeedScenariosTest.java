@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.OperatorAnswer;
 import io.cleave.core.coordinator.request.OperatorRequest;
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.node.Node;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.node.state.NodeSettings;
@@ -17,8 +16,12 @@ import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
+import io.cleave.core.topic.KeptView;
 import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.TopicAction;
+import io.cleave.core.topic.TopicView;
+import io.cleave.core.topic.settings.SettingsEdit;
 import io.cleave.core.topic.settings.TopicSetting;
 import io.cleave.core.topic.settings.TopicSettings;
 import java.nio.ByteBuffer;
@@ -102,6 +105,24 @@ class FeedScenariosTest {
                 }
                 return false;
             });
+        }
+
+        TopicView viewOf(PartitionRef ref) {
+            List<TopicView> views = new ArrayList<>();
+            NodeHost node = s.ownerOf(ref.topic());
+            node.call(broker -> broker.readState(
+                    Broker.NO_RING,
+                    node.nanos(),
+                    List.of(ref),
+                    results -> views.add(results.get(0).view())));
+            s.world.runFor(SECOND);
+            return views.get(0);
+        }
+
+        void deleteRecordsBefore(long offset) {
+            owner.call(broker ->
+                    broker.deleteRecords(Broker.NO_RING, List.of(new RecordDeletion(member, offset)), results -> {}));
+            s.world.runFor(SECOND);
         }
 
         List<FedRecord> feedAfterAWhile() {
@@ -392,10 +413,37 @@ class FeedScenariosTest {
             f.s.world.runFor(25 * SECOND);
             f.feedsOwner.crash();
             f.s.world.runFor(5 * SECOND);
-            List<FedRecord> feed = f.feedAfterAWhile();
-            assertThat(feed).isNotEmpty();
-            KnownBug.stillShows(
-                    "feed-repeats-after-its-own-expiry", () -> assertThat(feed).hasSize(1));
+            f.s.loseNothing();
+            f.s.world.runFor(3 * SECOND);
+
+            TopicView feed = f.viewOf(FeedClients.FEED);
+            assertThat(feed.end()).isEqualTo(1);
+            assertThat(feed).as("once its receipts have arrived").isNotInstanceOf(KeptView.class);
+            // Only a member that has been fed to its end can be deleted at once.
+            assertThat(f.s.delete(f.owner, f.member.topic())).isEqualTo(Outcome.OK);
+        });
+    }
+
+    @Test
+    void aMemberIsNotUndeletedBehindItsFeed() {
+        Scenario.idle(ClusterShape.plain(), s -> {
+            Family f = new Family(s);
+            f.append();
+            TopicOrder misread = TopicOrder.toConfigure(
+                    f.member, new SettingsEdit(Map.of(TopicSetting.RETENTION_BYTES, 0L), Set.of()));
+            f.owner.call(broker -> broker.manage(
+                    List.of(misread),
+                    asked -> f.owner.call(
+                            again -> again.manage(List.of(misread.withTicketFrom(asked.get(0))), done -> {}))));
+            s.world.runFor(SECOND);
+            f.deleteRecordsBefore(1);
+            f.deleteRecordsBefore(RecordDeletion.UNDO);
+            assertThat(f.viewOf(f.member).deletedBefore()).isZero();
+
+            f.deleteRecordsBefore(1);
+            f.clients.declareToAll();
+            f.deleteRecordsBefore(RecordDeletion.UNDO);
+            assertThat(f.viewOf(f.member).deletedBefore()).isEqualTo(1);
         });
     }
 

@@ -31,6 +31,8 @@ public final class EntryStore implements Entries, AutoCloseable {
     /** A smaller entry is read again for each of its records, and so is worth its place in the page cache. */
     public static final int LARGE_ENTRY_BYTES = 8 << 10;
 
+    private static final int BYTES_STORED_AGAIN_PER_SYNC = 256 << 10;
+
     /** Where an entry's first byte lies. */
     public record Location(Path file, long offset) {}
 
@@ -121,6 +123,22 @@ public final class EntryStore implements Entries, AutoCloseable {
     @Override
     public Optional<ByteBuf> read(long ledgerId, long id) throws IOException {
         return read(index.find(ledgerId, id));
+    }
+
+    /** For an entry that {@link #read(long, long)} has just given: whether the disk has it too, and not only the page cache. */
+    @Override
+    public boolean isOnDevice(long ledgerId, long id) throws IOException {
+        FileLocation place = find(ledgerId, id).orElse(null);
+        if (place == null || place.length() >= LARGE_ENTRY_BYTES) {
+            return place != null;
+        }
+        try (ReadAheadBuffer readAhead = beginVisit()) {
+            if (reader.isReadable(readAhead, place)) {
+                return true;
+            }
+        }
+        checker.damageFound(place);
+        return false;
     }
 
     public ReadAheadBuffer beginVisit() {
@@ -234,6 +252,34 @@ public final class EntryStore implements Entries, AutoCloseable {
             old.put(file, index.idsIn(file).keySet());
         }
         return old;
+    }
+
+    /** Copies a finished file's entries to the current one, a little with each sync. Says whether none is read from it any more. */
+    @Override
+    public boolean storeAgain(FileId file) throws IOException, InterruptedException {
+        long unsyncedBytes = 0;
+        try (ReadAheadBuffer readAhead = beginVisit()) {
+            for (FileLocation place : index.placesIn(file)) {
+                ByteBuf entry = read(readAhead, place);
+                try {
+                    if (!offer(entry, () -> {})) {
+                        return false;
+                    }
+                } finally {
+                    entry.release();
+                }
+                unsyncedBytes += place.length();
+                if (unsyncedBytes >= BYTES_STORED_AGAIN_PER_SYNC) {
+                    unsyncedBytes = 0;
+                    if (!awaitStored(accepted())) {
+                        return false;
+                    }
+                }
+            }
+            return awaitStored(accepted()) && index.placesIn(file).isEmpty();
+        } finally {
+            contents.removed(file);
+        }
     }
 
     /** Blocks for a second or so. */
