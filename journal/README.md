@@ -10,7 +10,7 @@ the rejected designs that they held are gone.
 | --- | --- |
 | the split | [the hand-over](hand-over.md), [the same under overload](overloaded-hand-over.md), [relays](relays.md), [a hot owner that falls behind](slow-owner.md), [choosing the cut](choosing-the-cut.md), [the measure of load](measure-of-load.md), [keeping nodes even](even-nodes.md), [a dense cluster](dense.md), [the hash of a name](name-hash.md), [fencing and intent records](fencing-and-intent-records.md), [spreading the table](gossip.md), [memory for peers](peer-memory.md), [an idle node](idle-node.md), [real networks](real-networks.md), [splitting unasked](automatic-splits.md) |
 | the log | [its engine](engine.md), [bounding what is logged](bounding-what-is-logged.md), [stock BookKeeper as a second one](stock-bookkeeper.md), [a bookie's files](bookie-files.md), [the page cache](page-cache.md), [write amplification](write-amplification.md), [one log a node](one-log-a-node.md), [its layout](log-layout.md), [batching](batching.md), [the append path](append-path.md), [what an append costs the servers](cost-of-an-append.md) |
-| failures | [noticing them](failure-detection.md), [home nodes for clients that moves confuse](home-nodes.md), [shortening a failover](failover.md), [a failover in half a second](quick-failover.md), [a follower for a busy log](log-follower.md), [silent machines](silent-machines.md), [two machines at once](two-machines.md), [zones](zones.md), [a full restart](full-restart.md), [a control plane for 1,000 nodes](control-plane-at-scale.md), [an interrupted close](interrupted-close.md), [how many topics a node may hold](topic-limit.md), [stopping without one](rolling-restarts.md), [exiting when a thread fails](fail-stop.md) |
+| failures | [noticing them](failure-detection.md), [home nodes for clients that moves confuse](home-nodes.md), [shortening a failover](failover.md), [a failover in half a second](quick-failover.md), [a follower for a busy log](log-follower.md), [silent machines](silent-machines.md), [two machines at once](two-machines.md), [zones](zones.md), [closing logs without an evicted disk](standby-copies.md), [working over full links](full-links.md), [a full restart](full-restart.md), [a control plane for 1,000 nodes](control-plane-at-scale.md), [an interrupted close](interrupted-close.md), [how many topics a node may hold](topic-limit.md), [stopping without one](rolling-restarts.md), [exiting when a thread fails](fail-stop.md) |
 | bad disks | [bookies](distrusting-bookies.md), [what a loss leaves](what-a-loss-leaves.md), [store members](store-disks.md), [a store that goes back](store-rollback.md), [refusing a stock ZooKeeper](own-members-only.md), [witnesses of a loss](witnesses-of-a-loss.md), [noticing a lost one](store-member-health.md), [reused addresses and missing volumes](identity.md), [repair](repair.md), [its pace](repair-pace.md), [filling a new disk](evening-disks.md), [overload and new ledgers](roll-storms.md), [knowing that a copy is whole](whole-copies.md), [torn writes](torn-writes.md) |
 | forgetting | [retention](retention.md), [who may change it](changing-retention.md), [rounds of expiry](rounds.md), [holding records for backups](holding-for-backups.md), [deliveries of records that have gone](deliveries-and-gone-records.md), [polling the owners](polling-owners.md), [full disks](full-disks.md), [long chains](long-chains.md), [sharing the chains out](sharing-chains.md), [deleting topics](deleting-topics.md), [ordering late requests at the owner](ordering-at-the-owner.md), [requests after a pause](requests-after-a-pause.md), [topic settings](topic-settings.md), [archives and compaction](archives.md), [producers](producers.md) |
 | operating | [status, alerts and a quiet start](monitoring.md), [the console and the commands](console-and-commands.md) |
@@ -37,23 +37,18 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [While one topic has no owner, a Java producer with its own client id may not get at its healthy topics](bugs/named-producer-held-up.md) | partly fixed |
 | [librdkafka's deletion of a topic got NOT_CONTROLLER on a cluster without faults](bugs/rdkafka-not-controller.md) | partly fixed |
 | [A move of the controller shows to librdkafka's admin clients that never delete](bugs/gateway-closes-admins-that-never-delete.md) | open |
-| [A rebuilt disk can hold twice the size limit](bugs/rebuilt-disk-exceeds-limit.md) | open |
 | [An admin client failed after another one with the same id had touched the topic](bugs/same-id-admin-refused.md) | partly fixed |
 | [librdkafka's transactions can fail although they have time left](bugs/rdkafka-transactions-fail-under-faults.md) | open |
 | [A topic with a comma in its name can't be copied to a second site](bugs/comma-stops-second-site.md) | partly fixed |
 | [Clients of one token can keep each other's large requests waiting](bugs/clients-of-one-token-share-memory.md) | partly fixed |
-| [A feed repeats records whose copies expired before their receipts arrived](bugs/feed-repeats-after-its-own-expiry.md) | open |
 | [librdkafka dropped an unlisted feed that it had named](bugs/named-unlisted-topic-is-dropped.md) | partly fixed |
-| [Deleted records of a kept topic keep the size limit off](bugs/deleted-kept-records-stop-size-limit.md) | open |
-| [A topic that is no longer kept turns the size limit off](bugs/lapsed-topic-stops-size-limit.md) | open |
-| [With a size limit and kept records, regular backups keep the status failing and the disks over the limit](bugs/regular-backups-lift-size-limit.md) | open |
-| [`cleave topic undelete` refuses a long-lived topic whose records are still on disk](bugs/undelete-refuses-long-lived.md) | open |
+| [With a size limit and kept records, regular backups keep the status failing and the disks over the limit](bugs/regular-backups-lift-size-limit.md) | partly fixed |
 | [Java's consumer can dial a frozen node many times before it asks another](bugs/java-consumer-redials-frozen-node.md) | open |
 | [A list of groups could be short if another lister had the same name](bugs/twin-shortens-group-list.md) | partly fixed |
+| [`max.compaction.lag.ms` was overruled by the topic's size](bugs/max-lag-is-no-limit.md) | partly fixed |
 | [On BookKeeper, records couldn't be read while the metadata store was away](bugs/bookkeeper-reads-need-the-store.md) | a limit of the fault model |
 | [A commit for a deleted topic made its group skip a new topic's records](bugs/commit-reaches-new-topic.md) | settled |
 | [A retry is stored twice once its topic has forgotten the producer](bugs/forgotten-producer-stores-twice.md) | settled |
-| [A topic's own retention stops while the disks are full](bugs/full-disks-stop-topic-retention.md) | settled |
 | [Java's idempotent producer stores records twice when a batch fails just as its delivery timeout ends](bugs/java-timeout-stores-twice.md) | settled |
 | [A send of kafkajs's that repeats another's numbers and contents is stored only once](bugs/kafkajs-same-contents.md) | settled |
 | [An older client writes to another cluster that has taken its cluster's address](bugs/kb14-another-cluster-at-the-address.md) | settled |
@@ -74,6 +69,12 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Splits and failovers wait for half of the nodes after the store restarts or elects](bugs/restarted-store-waits-for-nodes.md) | a limit of the fault model |
 | [A wiped store is seeded again if every process that is asked is empty too](bugs/second-ring-beside-unlisted-nodes.md) | a limit of the fault model |
 | [Two store members that are rolled back together can outvote the one that is right](bugs/two-members-rolled-back.md) | a limit of the fault model |
+| [A rebuilt disk can hold twice the size limit](bugs/rebuilt-disk-exceeds-limit.md) | fixed |
+| [A feed repeats records whose copies expired before their receipts arrived](bugs/feed-repeats-after-its-own-expiry.md) | fixed |
+| [Deleted records of a kept topic keep the size limit off](bugs/deleted-kept-records-stop-size-limit.md) | fixed |
+| [A topic that is no longer kept turns the size limit off](bugs/lapsed-topic-stops-size-limit.md) | fixed |
+| [`cleave topic undelete` refuses a long-lived topic whose records are still on disk](bugs/undelete-refuses-long-lived.md) | fixed |
+| [A topic's own retention stops while the disks are full](bugs/full-disks-stop-topic-retention.md) | fixed |
 | [Groups that commit faster than the write rate lose their members](bugs/write-rate-expels-members.md) | fixed |
 | [A late commit can raise an offset once the group's record of changes is full](bugs/full-record-lets-commit-raise.md) | fixed |
 | [A topic that is being created can be shown with one partition](bugs/half-created-topic-has-one-partition.md) | fixed |
@@ -529,3 +530,19 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [One tenant could take all of a gateway's connections](bugs/tenant-takes-gateways-connections.md) | fixed |
 | [A stranger's TLS handshakes could hold up appends](bugs/tls-hellos-hold-up-appends.md) | fixed |
 | [`compression.type` was ignored, which crashed a consumer that relied on it](bugs/topic-codec-is-ignored.md) | fixed |
+| [Rot under a small entry in the page cache was noticed, but not repaired](bugs/cached-rot-never-repaired.md) | fixed |
+| [Deleting the last kept topic spoiled the newest backup](bugs/deleted-kept-topic-spoils-backup.md) | fixed |
+| [A deleted record was never erased if a later record of its batch lived on](bugs/deleted-record-is-rewritten.md) | fixed |
+| [Full disks never expired anything if the kept records were spread over many small topics](bugs/full-disks-never-expire.md) | fixed |
+| [One well-compressed batch kept a deleted value, and all later tombstones](bugs/grown-batch-stops-compaction.md) | fixed |
+| [One lost record of a compacted topic stopped expiry in the whole cluster](bugs/lost-record-stops-all-expiry.md) | fixed |
+| [Nodes that were added to a full cluster filled with copies whose originals were never freed](bugs/new-disks-fill-with-duplicates.md) | fixed |
+| [Two checks for an older store had become weaker](bugs/older-store-passes-weaker-checks.md) | fixed |
+| [A partition could hold several times its `retention.bytes`](bugs/partition-exceeds-retention-bytes.md) | fixed |
+| [Setting a reclaim age gave every stored record a whole new retention](bugs/reclaim-age-restarts-retention.md) | fixed |
+| [Whole records just before lost ones couldn't be fetched](bugs/records-before-a-gap-unreadable.md) | fixed |
+| [A size limit could take the checkpoint that the newest backup needs](bugs/size-limit-takes-backups-checkpoint.md) | fixed |
+| [A stock ZooKeeper could hide a ledger's new bookies from its closer](bugs/stock-zookeeper-hides-new-bookies.md) | fixed |
+| [Records that `cleave topic undelete` gave back never reached the feed](bugs/undeleted-records-miss-feed.md) | fixed |
+| [With a zone down, one hung disk had healthy nodes evicted](bugs/zone-down-hung-disk-evicts-healthy.md) | fixed |
+| [With a zone down, a log stayed on its writer's own disk after a neighbour's pause](bugs/zone-down-log-stays-on-own-disk.md) | fixed |

@@ -2,6 +2,7 @@ package io.cleave.lab.upgrade;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Maps;
 import io.cleave.client.CleaveClient;
@@ -11,6 +12,7 @@ import io.cleave.lab.command.Invocation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -80,7 +82,8 @@ class DataFolderIT {
         Map<String, String> expected = new TreeMap<>(Maps.fromProperties(RecordedCluster.factsIn(unpacked)));
         // Commit 3aceeb6 stored this limit as 5ad369d stored none, so it is read in the way that keeps records.
         String ambiguous = RecordedSettings.nameOf("retention.bytes", "0");
-        expected.replace(ambiguous, "-1 []");
+        String limit = archive.endsWith(EMPTIED.subpath(2, 4)) ? "-1" : "0";
+        expected.replace(ambiguous, limit + " []");
         try (FolderCluster cluster = new FolderCluster(folder, Build.THIS, data)) {
             cluster.open();
             try (RecordedSettings settings = new RecordedSettings(cluster)) {
@@ -88,8 +91,10 @@ class DataFolderIT {
                 raiseTheLevel(cluster, data);
                 settings.append("second");
                 expected.replaceAll((topic, shown) -> shown.replace("[first]", "[first, second]"));
-                expected.replace(ambiguous, "-1 [second]");
-                assertThat(settings.shown()).containsExactlyEntriesOf(expected);
+                expected.replace(ambiguous, limit.equals("-1") ? "-1 [second]" : "0 []");
+                // A true limit of 0 takes the new record only at the owner's next look.
+                await().atMost(Duration.ofMinutes(1))
+                        .untilAsserted(() -> assertThat(settings.shown()).containsExactlyEntriesOf(expected));
             }
         }
     }
