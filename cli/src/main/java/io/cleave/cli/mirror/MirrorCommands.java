@@ -3,16 +3,11 @@ package io.cleave.cli.mirror;
 import io.cleave.cli.terminal.Columns;
 import io.cleave.cli.terminal.ExitCodes;
 import io.cleave.cli.terminal.KafkaAccess;
-import io.cleave.common.ListTags;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,10 +20,22 @@ public final class MirrorCommands {
 
     public record Checked(int topics, List<String> problems) {}
 
+    static final class Choice {
+        @Option(
+                names = "--without",
+                paramLabel = "PREFIX",
+                description = "Pass over the topics and families that start so. It can be repeated.")
+        private List<String> without = List.of();
+
+        boolean includes(String name) {
+            return without.stream().noneMatch(name::startsWith);
+        }
+    }
+
     @Command(
             name = "check",
             description =
-                    "Waits until this cluster has every topic of the source, with all the records that it has now."
+                    "Waits until this cluster has every topic of the source, with all the records that it has now and settings that keep them."
                             + " Otherwise it names the topics and unlisted families that are missing or behind, and exits with 10.",
             footer = "%nExample:%n  cleave mirror check mirror.properties")
     int check(
@@ -40,61 +47,41 @@ public final class MirrorCommands {
                             description =
                                     "How long to wait. MirrorMaker notes its progress once a minute. Default: 3m.")
                     String within,
-            @Option(
-                            names = "--without",
-                            paramLabel = "PREFIX",
-                            description =
-                                    "Pass over the topics and unlisted families that start so. It can be repeated.")
-                    @Nullable
-                    List<String> without,
+            @Mixin Choice choice,
             @Mixin KafkaAccess kafka)
             throws InterruptedException {
         Duration patience = kafka.terminal().duration(within);
         long beganNanos = System.nanoTime();
         Source source = Source.in(file, kafka);
-        try (var original = KafkaAccess.consumer(source.settings(), null);
-                var copy = kafka.consumer(null);
-                Admin admin = kafka.admin();
-                Admin sourceAdmin = Admin.create(source.settings())) {
-            Predicate<String> isWanted =
-                    name -> without == null || without.stream().noneMatch(name::startsWith);
+        try (Site original = Site.of(source, kafka);
+                Site copy = Site.here(kafka)) {
             CopyCheck check = new CopyCheck(
                     original,
                     copy,
-                    isWanted,
-                    topic -> isCompacted(topic, admin),
-                    source.progressTopic(),
-                    kafka.terminal().timeout());
+                    topic -> choice.includes(topic) && !source.isInternal(topic),
+                    source.progressTopic());
             List<String> problems = check.problems();
             while (!problems.isEmpty()
                     && Duration.ofNanos(System.nanoTime() - beganNanos).compareTo(patience) < 0) {
                 Thread.sleep(BETWEEN_LOOKS.toMillis());
                 problems = check.problems();
             }
-            int whole = check.topics() - problems.size();
-            List<String> all = Stream.concat(
-                            problems.stream(),
-                            unlistedFamilies(sourceAdmin)
-                                    .filter(isWanted)
-                                    .map(
-                                            "The family %s is unlisted, so MirrorMaker copies none of its members."
-                                                    ::formatted))
-                    .toList();
-            kafka.terminal()
-                    .show(
-                            new Checked(check.topics(), all),
-                            checked -> lines(
-                                    checked.problems(),
-                                    "The source lists %s, of which this cluster has %d whole."
-                                            .formatted(Columns.counted(checked.topics(), "topic"), whole)));
-            return all.isEmpty() ? ExitCodes.OK : ExitCodes.DEGRADED;
+            String summary = "The source lists %s, of which this cluster has %d whole."
+                    .formatted(Columns.counted(check.topics(), "topic"), check.topics() - problems.size());
+            original.unlistedFamilies()
+                    .filter(choice::includes)
+                    .map("The family %s is unlisted, so MirrorMaker copies none of its members."::formatted)
+                    .forEach(problems::add);
+            kafka.terminal().show(new Checked(check.topics(), problems), checked -> lines(checked.problems(), summary));
+            return problems.isEmpty() ? ExitCodes.OK : ExitCodes.DEGRADED;
         }
     }
 
     @Command(
             name = "offsets",
-            description = "Has each group begin at the first record wherever its topics' partitions lack its offset."
-                    + " Run it before the moved groups start, since they would skip those records. It can be repeated.",
+            description =
+                    "Has each group begin no later than its first unread record, also where MirrorMaker has copied no offset or too high a one."
+                            + " Run it before the moved groups start, since they would skip those records. It can be repeated until then.",
             footer = "%nExample:%n  cleave mirror offsets mirror.properties")
     int offsets(
             @Parameters(
@@ -105,44 +92,16 @@ public final class MirrorCommands {
                                             + " known to read just the topics in which it has some offset here.")
                     @Nullable
                     Path file,
+            @Mixin Choice choice,
             @Mixin KafkaAccess kafka) {
-        MissingOffsets missing = new MissingOffsets();
-        try (Admin target = kafka.admin();
-                Admin teacher = file == null
-                        ? kafka.admin()
-                        : Admin.create(Source.in(file, kafka).settings())) {
-            missing.learnFrom(teacher);
-            MissingOffsets.Outcome outcome = missing.giveAt(target);
-            kafka.terminal()
-                    .show(
-                            outcome,
-                            shown -> lines(
-                                    shown.problems(),
-                                    "Gave the groups %s.".formatted(Columns.counted(shown.offsetsGiven(), "offset"))));
+        try (Site target = Site.here(kafka);
+                Site source = file == null ? null : Site.of(Source.in(file, kafka), kafka)) {
+            GroupOffsets offsets = new GroupOffsets(target, choice::includes);
+            GroupOffsets.Outcome outcome = source == null ? offsets.failOver() : offsets.follow(source);
+            String summary = "Gave the groups %s.".formatted(Columns.counted(outcome.offsetsGiven(), "offset"));
+            kafka.terminal().show(outcome, shown -> lines(shown.problems(), summary));
             return outcome.problems().isEmpty() ? ExitCodes.OK : ExitCodes.DEGRADED;
         }
-    }
-
-    private static Stream<String> unlistedFamilies(Admin source) {
-        String node = KafkaAccess.await(source.describeCluster().nodes())
-                .iterator()
-                .next()
-                .idString();
-        var settings = source.describeConfigs(List.of(new ConfigResource(ConfigResource.Type.BROKER, node)));
-        try {
-            return KafkaAccess.await(settings.all()).values().stream()
-                    .flatMap(config -> Stream.ofNullable(config.get(ListTags.UNLISTED_FAMILIES)))
-                    .flatMap(prefixes -> Stream.of(prefixes.value().split(" ")));
-        } catch (ClusterAuthorizationException e) {
-            // Only Kafka refuses this, and it has no families.
-            return Stream.empty();
-        }
-    }
-
-    private static boolean isCompacted(String topic, Admin admin) {
-        var settings = admin.describeConfigs(List.of(new ConfigResource(ConfigResource.Type.TOPIC, topic)));
-        return KafkaAccess.await(settings.all()).values().stream()
-                .anyMatch(config -> config.get("cleanup.policy").value().contains("compact"));
     }
 
     private static String lines(List<String> problems, String summary) {

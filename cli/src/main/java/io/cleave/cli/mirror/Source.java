@@ -16,7 +16,9 @@ import org.apache.kafka.common.utils.Utils;
  *
  * @param settings for Kafka's clients
  */
-record Source(String alias, Map<String, Object> settings) {
+record Source(String alias, boolean hasHeartbeats, Map<String, Object> settings) {
+    private static final Pattern INTERNAL = Pattern.compile(
+            "__(consumer_offsets|transaction_state|share_group_state)|mm2-.*\\.internal|.*\\.checkpoints\\.internal");
     private static final Pattern FLOW = Pattern.compile("(.+)->[^.]+\\.enabled");
 
     static Source in(Path file, KafkaAccess kafka) {
@@ -41,7 +43,16 @@ record Source(String alias, Map<String, Object> settings) {
         all.stringPropertyNames().stream()
                 .filter(key -> key.startsWith(prefix))
                 .forEach(key -> settings.put(key.substring(prefix.length()), all.getProperty(key)));
-        return new Source(aliases.get(0), settings);
+        return new Source(
+                aliases.get(0),
+                Boolean.parseBoolean(
+                        all.getProperty("emit.heartbeats.enabled", "true").strip()),
+                settings);
+    }
+
+    /** Whether it is Kafka's or MirrorMaker's own. */
+    boolean isInternal(String topic) {
+        return INTERNAL.matcher(topic).matches() || (hasHeartbeats && topic.equals("heartbeats"));
     }
 
     /** The topic at the target in which MirrorMaker notes how far it has got. */

@@ -43,7 +43,6 @@ class MigrationIT {
                     "cleave.bootstrap.servers = " + cleave.servers,
                     // These suit a Kafka of one broker, and shorten the wait for offsets.
                     "offset-syncs.topic.replication.factor = 1",
-                    "emit.heartbeats.enabled = false",
                     "emit.checkpoints.interval.seconds = 1",
                     "sync.group.offsets.interval.seconds = 1");
             Service mirror = page.start();
@@ -51,10 +50,10 @@ class MigrationIT {
                 run(cleave, "mirror check " + page.settings()).succeeded();
                 Service.await("the group is copied")
                         .until(() -> !offsetsAt(cleave).isEmpty());
-                run(cleave, "mirror offsets " + page.settings()).succeeded();
             } finally {
                 mirror.kill();
             }
+            run(cleave, "mirror offsets " + page.settings()).succeeded();
 
             Map<TopicPartition, OffsetAndMetadata> moved = offsetsAt(cleave);
             assertThat(moved).containsOnlyKeys(committed.keySet());

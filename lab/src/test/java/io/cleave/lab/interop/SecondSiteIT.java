@@ -89,6 +89,10 @@ class SecondSiteIT {
                     .containsAllEntriesOf(startsOf("orders"))
                     .containsAllEntriesOf(startsOf("quiet"));
 
+            assertARewindSurvivesTheFailover(main, standby, settings);
+
+            main.create("kept", Map.of("retention.ms", "-1"));
+            standby.create("kept", Map.of());
             main.send("orders", "key", "never copied");
             main.awaitAnswers();
             standby.admin.deleteTopics(List.of("stock.replica", "prices")).all().get();
@@ -107,8 +111,27 @@ class SecondSiteIT {
                             "orders has records that haven't been copied",
                             "stock.replica has records that haven't",
                             "prices has records that haven't",
+                            "kept would keep other records here. Give it the source's retention.ms.",
                             "family parcel. is unlisted");
             assertThat(stopped.exitCode()).isEqualTo(10);
+        }
+    }
+
+    /** The group is at the start at the first site. MirrorMaker would keep putting it back at the end, as this does. */
+    private static void assertARewindSurvivesTheFailover(Site main, Site standby, String settings) throws Exception {
+        TopicPartition written =
+                new TopicPartition("orders", main.records("orders").get(0).partition());
+        for (String command : List.of("mirror offsets " + settings, "mirror offsets")) {
+            standby.admin
+                    .alterConsumerGroupOffsets(GROUP, Map.of(written, new OffsetAndMetadata(1)))
+                    .all()
+                    .get();
+            run(standby, command).succeeded();
+            assertThat(standby.admin
+                            .listConsumerGroupOffsets(GROUP)
+                            .partitionsToOffsetAndMetadata()
+                            .get())
+                    .containsAllEntriesOf(startsOf("orders"));
         }
     }
 
