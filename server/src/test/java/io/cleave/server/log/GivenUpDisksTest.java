@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.SoundEntries;
 import io.cleave.server.log.builtin.BookieLogs;
+import io.cleave.server.log.retention.CopyReport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,6 +31,26 @@ class GivenUpDisksTest {
 
             assertThat(logs.soundEntries(log.id).join()).isEqualTo(new SoundEntries(0, 0));
             assertThatThrownBy(() -> logs.readEntry(log.id, 1).join()).hasCauseInstanceOf(LostEntryException.class);
+        }
+    }
+
+    @Test
+    void aNodeWhoseCopyWasGivenUpCanBeDrainedAndSwitchedOff(@TempDir Path folder) throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = cluster.write(0).save(ENTRIES);
+            log.abandon();
+            cluster.newLogs().close(log.id).join();
+            giveUpAllDisks(cluster);
+
+            cluster.members.drain(1).acceptLoss(1);
+            assertThat(CopyReport.of(cluster.chain(log).ledgers(), cluster.members.table())
+                            .draining())
+                    .containsEntry(1, 0);
+
+            cluster.stop(1);
+            cluster.members.retire(1).acceptLoss(1);
+            assertThatThrownBy(() -> cluster.newLogs().readEntry(log.id, 1).join())
+                    .hasCauseInstanceOf(LostEntryException.class);
         }
     }
 

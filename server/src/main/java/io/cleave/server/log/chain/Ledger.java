@@ -198,6 +198,15 @@ public record Ledger(
         return copies.stream().anyMatch(copy -> copy.isGivenUp(table));
     }
 
+    /** Whether it has ended, and the node is drained and had it only on a disk that was given up. Nothing waits for that node. */
+    public boolean doesWithout(int node, Table table) {
+        Member member = table.member(node);
+        return !isOpen()
+                && member != null
+                && member.draining()
+                && copyOn(node).filter(copy -> copy.isGivenUp(table)).isPresent();
+    }
+
     /** Of an ended ledger: whether a live node still has a disk that holds all of it. */
     public boolean hasWholeCopyInReach(Table table) {
         return copies.stream().anyMatch(copy -> {

@@ -63,7 +63,7 @@ public record CopyReport(
         for (Member member : table.members()) {
 
             if (member.draining()) {
-                draining.put(member.id(), countOn(member, ledgers));
+                draining.put(member.id(), countOn(member, ledgers, table));
             }
         }
         return new CopyReport(
@@ -141,9 +141,9 @@ public record CopyReport(
                 .orElse(0);
     }
 
-    private static int countOn(Member member, List<Ledger> ledgers) {
+    private static int countOn(Member member, List<Ledger> ledgers, Table table) {
         return (int) ledgers.stream()
-                .filter(ledger -> ledger.copyOn(member.id()).isPresent())
+                .filter(ledger -> ledger.copyOn(member.id()).isPresent() && !ledger.doesWithout(member.id(), table))
                 .count();
     }
 }

@@ -291,7 +291,7 @@ public final class EntryReader {
         if (answer.has()) {
             finish(read).complete(answer.payload());
             startQueued();
-        } else if (answer.kind() != BookieAnswer.Kind.SILENT && isLost(read, source)) {
+        } else if ((answer.kind() != BookieAnswer.Kind.SILENT || mayStaySilent(read, source)) && isLost(read, source)) {
             giveUp(read, source, new LostEntryException(read.key.logId(), EntryIds.entryOf(read.key.id())));
         } else if (answer.kind() != BookieAnswer.Kind.SILENT && seemsReclaimed(read, source)) {
             giveUp(read, source, reclaimed(read.key, source));
@@ -314,6 +314,13 @@ public final class EntryReader {
             read.untried.clear();
             lane.queued.addFirst(read);
         }
+    }
+
+    private boolean mayStaySilent(Read read, Source source) {
+        return chains.remembered(read.key.logId())
+                .ledger(source.ledgerId())
+                .filter(ledger -> ledger.doesWithout(source.node(), bookies.table()))
+                .isPresent();
     }
 
     /** Notes that one more bookie lacks the entry. That all do is final only once an operator has said why. */
