@@ -12,6 +12,6 @@ Status: fixed.
 
 **Test.** `FeedScenariosTest.aFeedRepeatsNothingThoughItsOwnCopyExpired…`.
 
-**Cost.** Such a stall turns the gate on for good.
+**Cost.** Such a stall turns the gate on for good. The first fix also counted such a feed as kept records, so expiry then waited for a new backup, which independent testing found by reading.
 
 The wait isn't stored, so a new owner waits three minutes at most. The fix comes too late only if no owner lasts that long throughout the stall, or if a size limit takes records within a minute. The heir then logs that records may repeat.

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** `AgesInLogs` takes them from the ledgers' counted ages when the topic is secured.
 
-**Test.** `ErasureSimulationTest.aRecordKeepsItsAge…`. It also showed that moves put the counting out of step, which exceeded the bound in 5 of 100 seeds. The last step is now cut short.
+**Test.** `ErasureSimulationTest.aRecordKeepsItsAge…`. It also showed that moves put the counting out of step, which exceeded the bound in 5 of 100 seeds. The last step is now cut short. One of 300 further seeds still exceeds three eighths, by 0.3 s. The manual allows a further eighth for each move, and the test doesn't.
 
 **Cost.** Securing a topic walks its index up to twelve more times.

@@ -239,7 +239,9 @@ public final class Rewrite {
         long step = Math.max(
                 (long) SEGMENTS_PER_PUBLICATION * site.limits().segmentBytes(),
                 view.estimatedBytesFrom(start) / MAX_PUBLICATIONS);
-        boolean due = writer.bytesAdded() - bytesPublished >= step;
+        // A lost part of the old catalogue stands for its segments, and no new catalogue can list it.
+        boolean due =
+                writer.bytesAdded() - bytesPublished >= step && ahead.stream().allMatch(Extent::isSegment);
         return due && plan.standing() == RewritePlan.Standing.SECURED && !source.hasWrittenOff()
                 ? publish(false)
                 : DONE;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cleave.core.archive.Archive;
+import io.cleave.core.archive.Extent;
 import io.cleave.core.archive.Gaps;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
@@ -11,11 +12,13 @@ import io.cleave.core.log.Expired;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.ReclaimedEntryException;
 import io.cleave.core.table.FormatLevel;
+import io.cleave.core.topic.KeptView;
 import io.cleave.core.topic.settings.TopicSetting;
 import io.cleave.core.topic.settings.TopicSettings;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -184,6 +187,23 @@ class LostRecordsTest {
         assertThat(lone.writtenOff).containsExactly(20L, 39L);
         assertThat(LoneTopic.read(lone.topic.view(), lone)).hasSize(RECORDS - 2);
         assertThat(lone.topic.keptView().archive().gaps()).isEqualTo(Gaps.NONE);
+    }
+
+    @Test
+    void aRewriteThatFailsHalfWayLeavesALostPartOfTheCatalogueToTheNext() {
+        lone.rewrite(0, null);
+        KeptView view = lone.topic.keptView();
+        List<Extent> parts = view.archiveIn(lone)
+                .partsOf(Objects.requireNonNull(view.archive().root()))
+                .join();
+        lose(parts.get(parts.size() - 1).position().entry());
+        lone.unreadable.put(RECORDS - 1L, new IllegalStateException("too few bookies"));
+        assertThatThrownBy(() -> lone.rewrite(0, null)).hasMessageContaining("too few bookies");
+
+        lone.unreadable.remove(RECORDS - 1L);
+        lone.rewrite(0, null);
+
+        assertThat(LoneTopic.read(lone.topic.view(), lone)).hasSize(RECORDS);
     }
 
     private void lose(long entry) {

@@ -2,6 +2,7 @@ package io.cleave.core.sim;
 
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.OperatorRequest;
 import java.io.IOException;
@@ -26,6 +27,22 @@ class ErasureSimulationTest {
     @Test
     void aRecordKeepsItsAgeWhenItsTopicBecomesKept() throws IOException {
         Seeds.runAll(6, "mvn -pl core test -Dtest='ErasureSimulationTest#aRecord*'", ErasureSimulationTest::playAges);
+    }
+
+    @Test
+    void deletedRecordsStopCountingAsKeptWithoutARewrite() {
+        World world = new World(1, null);
+        Cluster cluster = clusterIn(world, 100 * RETENTION_MS);
+        LimitedTopic topic = new LimitedTopic(cluster, "emptied", 1 << 30, true);
+        world.runFor(20 * SECOND);
+        topic.stopWriting();
+        world.runFor(10 * SECOND);
+        long whole = cluster.leader().overview().expiry().keptBytes();
+
+        topic.deleteMost();
+        world.runFor(5 * SECOND);
+
+        assertThat(cluster.leader().overview().expiry().keptBytes()).isBetween(1L, whole / 10);
     }
 
     private static void playSizes(long seed, @Nullable Consumer<String> trace) {

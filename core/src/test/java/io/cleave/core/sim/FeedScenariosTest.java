@@ -411,6 +411,9 @@ class FeedScenariosTest {
             f.hold(message -> message instanceof Fed.Receipts || message instanceof Carried.Replies);
             f.append();
             f.s.world.runFor(25 * SECOND);
+            assertThat(f.s.table().rounds().hadKeptRecords())
+                    .as("which would have expiry wait for a backup")
+                    .isFalse();
             f.feedsOwner.crash();
             f.s.world.runFor(5 * SECOND);
             f.s.loseNothing();

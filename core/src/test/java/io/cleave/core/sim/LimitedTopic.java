@@ -47,15 +47,23 @@ final class LimitedTopic {
     private long firstStored;
 
     LimitedTopic(Cluster cluster, String name) {
+        this(
+                cluster,
+                name,
+                cluster.world.chance(0.5) ? 1 << 30 : cluster.world.between(3000, 9000),
+                cluster.world.chance(0.6));
+    }
+
+    LimitedTopic(Cluster cluster, String name, long limit, boolean compacts) {
         this.cluster = cluster;
         world = cluster.world;
         client = new Client(cluster);
         ref = PartitionRef.named(name);
         rows = new KeptRecords(world, name);
-        limit = world.chance(0.5) ? 1 << 30 : world.between(3000, 9000);
+        this.limit = limit;
         settings.put(TopicSetting.RETENTION_BYTES, limit);
         settings.put(TopicSetting.RETENTION_MS, -1L);
-        if (world.chance(0.6)) {
+        if (compacts) {
             settings.put(TopicSetting.CLEANUP_POLICY, COMPACT_AND_DELETE);
             settings.put(TopicSetting.MAX_COMPACTION_LAG_MS, 100L);
         }

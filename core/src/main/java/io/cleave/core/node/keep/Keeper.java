@@ -184,7 +184,7 @@ public final class Keeper {
                 onPatrol.accept(topic);
                 keeping.stalledFeeds.lookAt(topic, now);
                 lookAfter(topic, now, wallMillis);
-                keptBytesSoFar += sizes.keptBytesOf(topic);
+                keptBytesSoFar += keeping.mayBeKeptForReaders(topic) ? sizes.keptBytesOf(topic) : 0;
             }
         }
         if (through == Long.MAX_VALUE) {

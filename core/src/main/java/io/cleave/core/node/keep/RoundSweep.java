@@ -138,7 +138,7 @@ final class RoundSweep {
         int[] visited = {0};
         long through = state.topics.scan(left, 0, (item, stamp) -> {
             if (rewrites.isRunning(item.hash()) || (item instanceof Topic topic && mayNeedEntries(topic))) {
-                hasMetKeptRecords = true;
+                hasMetKeptRecords |= !(item instanceof Topic kept) || keeping.mayBeKeptForReaders(kept);
                 open.add(item.hash());
                 toCheck.add(item.hash());
             }

@@ -41,6 +41,11 @@ public final class Keeping {
         return mustKeep(topic.settings()) || stalledFeeds.include(topic);
     }
 
+    /** A feed that is kept only for its receipts outlives no retention, so neither a backup nor the size limit need heed it. */
+    public boolean mayBeKeptForReaders(Topic topic) {
+        return !topic.settings().isFeed() || mustKeep(topic.settings());
+    }
+
     public RewritePlan.Standing standingOf(Topic topic) {
         return RewritePlan.Standing.of(topic, state.table().tableEpoch(), mustKeep(topic));
     }
