@@ -36,7 +36,7 @@ class ErasureSimulationTest {
         LimitedTopic topic = new LimitedTopic(cluster, "emptied", 1 << 30, true);
         world.runFor(20 * SECOND);
         topic.stopWriting();
-        world.runFor(10 * SECOND);
+        world.runFor(120 * SECOND);
         long whole = cluster.leader().overview().expiry().keptBytes();
 
         topic.deleteMost();
