@@ -73,10 +73,7 @@ final class DescribeGroupsScript implements Script.Repeated {
 
     @Override
     public List<Difference> differences() {
-        return List.of(
-                Difference.of("*.clientId", "cleave").only(Via.GATEWAY),
-                Difference.of("*.authorizedOperations", Integer.MIN_VALUE),
-                Difference.of("after the move: DescribeGroups of stable, *.memberMetadata", "\"\""));
+        return List.of(Difference.of("*.authorizedOperations", Integer.MIN_VALUE));
     }
 
     private static Member join(GroupWire wire, String topic) throws Exception {
