@@ -20,4 +20,7 @@ Serving both would bring back [the loss of records after a cut](kb1-kb10-cut-nod
 Closing other clients' connections early would make their next call fail even if it only reads.
 Nor can the server [ask whether the caller is still there](late-request-without-a-trace.md).
 
+**A later attempt.** We left stock clients' changes to the owner's record alone. The healthy client was then served, and so was the held change of `SenderTest.anEvictionVoidsTheConnectionsFromBeforeIt…`, so it was taken back.
+The same two runs can be made of a restart of all nodes, and of a failover below format level 2, where there is no record at all.
+
 **The tests.** `IdleAdminsTest.anEvictionClosesOnlyLibrdkafkasAdminConnections` shows the fix, and `anEvictionCostsNoOtherClientAChange` is expected to fail. The tester's script is clean.

@@ -13,6 +13,6 @@ No call failed. Before that fix they got no report.
 **Cause.** A connection from before the move may not delete, and librdkafka shows that refusal to its caller. So a gateway closes every such connection that has changed a topic, in case it should delete later (`Deletions.retire`).
 
 **Why it is open.** A gateway can't know who will delete. Closing only those that have deleted before is a small change, but a connection's first deletion after a move then failed in 5 of 5 tries, and a failed call is worse than a report.
-Avoiding both needs the old controller to pass on the names that it has deleted, which wasn't built.
+Avoiding both needs the old controller to pass on the names that it has deleted, which wasn't built, since it [would let an abandoned deletion act](rdkafka-not-controller.md).
 
 **Tests.** `LateDeletionIT.aMoveOfTheControllerIsHiddenFromAGatewaysClientThatNeverDeletes` is expected to fail.

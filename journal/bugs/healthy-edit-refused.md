@@ -18,4 +18,6 @@ Nor is it refused if every edit since the first X came ahead of it on its own, d
 **The other two cases.** The same change over two connections, with the topic's deletion in between, is again a first attempt and its repeat in one run, and two calls in the other.
 And a node that has forgotten a change must refuse or risk that it was the repeat. Any finite memory has such a limit.
 
+**A later attempt.** We served such an edit unless a younger connection had overtaken it. Five cases of `LateTopicChangesTest` then failed, each of which guards against a late edit, so it was taken back.
+
 **The tests.** `LateTopicChangesTest` checks what was narrowed, and that nothing else gets through. `LateChangeIT.aHealthyClientMaySetAValueBackAtAnotherNode` is expected to fail.

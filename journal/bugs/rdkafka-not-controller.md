@@ -40,6 +40,9 @@ In the other run the first client is idle, and the operator does the same. Now t
 The new controller can't tell the two runs above apart either, and doesn't even know which names the old one has deleted. It could be told of those, which would spare the other names. That isn't impossible, but it wasn't built:
 it needs a new protocol between controllers, in which a mistake deletes a topic, while a refusal loses nothing. b7274e2 refused these calls too.
 
+We later tried serving connections from before the move, and `ControllerTest.aConnectionOpenedDuringTheHandOverMayNeverDelete` failed. Knowing the old controller's names would mend that only for a deletion that was repeated.
+One that was given up during the move, and not repeated, leaves no name behind. It is refused today and would then act, so we kept the refusal.
+
 A gateway also closes the connection, without an answer, if it hears of the move just after passing a deletion on. A test that expected only `NOT_CONTROLLER` there failed in 1 of 15 runs. It now takes either, and watches the new topic for 2 s.
 Somebody else checked that change. The hang-up is right, since the deletion's outcome is unknown then. But the test no longer demanded any refusal, so it now sends a second late deletion once the gateway has reached the new controller, which must get `NOT_CONTROLLER`.
 

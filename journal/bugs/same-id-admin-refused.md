@@ -21,4 +21,6 @@ Closing connections early doesn't help a client such as kafka-python, which noti
 **Which connection is older.** A secure gateway goes by when it accepted them, and the nodes by when it answered their logins. By our reading, two that log in at the same time can therefore each be refused once.
 No late change gets through that way: a client that gives a request up has had its login answered before it connects again.
 
+**A later attempt.** We refused only repeats of the same change, and no longer a different one over an older connection. Three cases of `LateTopicChangesTest` then failed, so it was taken back.
+
 **The tests.** `IdleAdminsTest` shows the fix, and `LateChangeIT.clientsWithOneIdMayEditOneTopic` is expected to fail. The tester's script is clean, directly and through a gateway, and without its trigger.

@@ -190,15 +190,19 @@ final class RebalanceProtocol {
         if (group.members().isEmpty()) {
             editor.apply(new Enter(EMPTY, generation, group.protocolType(), "", ""));
         } else if (!present.isEmpty()) {
-            String leader = present.stream()
-                    .filter(this::leads)
-                    .findFirst()
-                    .orElse(present.get(0))
-                    .id();
+            String leader = electLeader(present).id();
             editor.apply(new Enter(
                     COMPLETING_REBALANCE, generation, group.protocolType(), JoinRules.electProtocol(group), leader));
             present.forEach(member -> sessions.answerJoin(member, joined(member, leader, false)));
         }
+    }
+
+    /** A member that names an unlisted topic looks topics up by name. Any other may go by the list of all, and assign it to nobody. */
+    private GroupMember electLeader(List<GroupMember> present) {
+        List<GroupMember> naming =
+                present.stream().filter(sessions::namesUnlistedTopic).toList();
+        List<GroupMember> fit = naming.isEmpty() ? present : naming;
+        return fit.stream().filter(this::leads).findFirst().orElse(fit.get(0));
     }
 
     private Joined joined(GroupMember member, String leader, boolean skipAssignment) {

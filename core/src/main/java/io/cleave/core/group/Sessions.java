@@ -83,6 +83,11 @@ final class Sessions {
         return of(member.id()).subscriptions != null;
     }
 
+    boolean namesUnlistedTopic(GroupMember member) {
+        Subscriptions offered = of(member.id()).subscriptions;
+        return offered != null && offered.namesUnlistedTopic();
+    }
+
     /** Every member, with what it offered for the group's protocol. */
     List<Subscriber> subscribers() {
         String protocol = editor.group.phase().protocol();

@@ -7,7 +7,6 @@ import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
-import io.cleave.core.ring.Address;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.table.Member;
@@ -68,6 +67,12 @@ public final class PartitionDriver {
 
     private static final long ROUND_NANOS = Duration.ofMillis(100).toNanos();
     private static final long TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long LONGEST_TIMEOUT_NANOS = Duration.ofMinutes(1).toNanos();
+
+    /** So that the answers of a node that was only frozen don't make a timeout long. */
+    private static final int MOST_GROWTH = 4;
+
+    private static final int MAX_OVERDUE = 1 << 14;
 
     /** Bounds the messages and the log records that one node causes at a time. */
     private static final int MAX_PARTITIONS_IN_FLIGHT = 2 * TopicNames.MAX_PARTITIONS;
@@ -83,6 +88,9 @@ public final class PartitionDriver {
 
         /** The partitions that are still to be created, configured or deleted. */
         final BitSet left = new BitSet();
+
+        /** Only a late answer lengthens it, so a lost message is still repeated soon. */
+        long timeoutNanos = TIMEOUT_NANOS;
 
         int openAttempts;
         boolean queued;
@@ -101,18 +109,21 @@ public final class PartitionDriver {
     /** A job's dealings with one node. It has one question out at a time. */
     private static final class Attempt {
         final Job job;
-        final Address node;
+        final Member node;
         final int size;
-        final long deadlineNanos;
+        final long allowedNanos;
+        long askedAtNanos;
         List<TopicOrder> asked = List.of();
 
-        Attempt(Job job, Address node, int size, long deadlineNanos) {
+        Attempt(Job job, Member node, int size) {
             this.job = job;
             this.node = node;
             this.size = size;
-            this.deadlineNanos = deadlineNanos;
+            allowedNanos = job.timeoutNanos;
         }
     }
+
+    private record Overdue(Job job, long askedAtNanos, long allowedNanos) {}
 
     private final Owner owner;
     private final Network network;
@@ -125,6 +136,9 @@ public final class PartitionDriver {
 
     /** By a random id, which is negative and even. */
     private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
+
+    /** The questions that have timed out, oldest first. */
+    private final Map<Long, Overdue> overdue = new LinkedHashMap<>();
 
     private int partitionsInFlight;
     private long nextRoundNanos = Long.MIN_VALUE;
@@ -151,29 +165,49 @@ public final class PartitionDriver {
     /** Does what is due, and returns when to be called again. */
     public long step() {
         if (jobs.isEmpty() && attempts.isEmpty() && owner.changingTopics().isEmpty()) {
+            overdue.clear();
             return Long.MAX_VALUE;
         }
         long now = clock.nanos();
         if (now >= nextRoundNanos) {
             nextRoundNanos = now + ROUND_NANOS;
             attempts.entrySet().stream()
-                    .filter(each -> now >= each.getValue().deadlineNanos)
+                    .filter(each -> isHopeless(each.getValue(), now))
                     .map(Map.Entry::getKey)
                     .toList()
-                    .forEach(this::end);
+                    .forEach(this::giveUp);
             findJobs();
         }
         while (!queue.isEmpty() && partitionsInFlight < MAX_PARTITIONS_IN_FLIGHT) {
             Job job = queue.remove();
             job.queued = false;
             if (isCurrent(job)) {
-                start(job, now);
+                start(job);
             }
         }
         return nextRoundNanos;
     }
 
+    private boolean isHopeless(Attempt attempt, long now) {
+        boolean isLive = owner.table().isLive(attempt.node.incarnation());
+        return now - attempt.askedAtNanos >= (isLive ? attempt.allowedNanos : TIMEOUT_NANOS);
+    }
+
+    private void giveUp(long id) {
+        Attempt attempt = Objects.requireNonNull(attempts.get(id));
+        overdue.put(questionId(id, attempt), new Overdue(attempt.job, attempt.askedAtNanos, attempt.allowedNanos));
+        if (overdue.size() > MAX_OVERDUE) {
+            overdue.remove(overdue.keySet().iterator().next());
+        }
+        end(id);
+    }
+
     public void receive(Directory.Managed answer) {
+        Overdue late = overdue.remove(answer.id());
+        if (late != null) {
+            long needed = Math.min(2 * (clock.nanos() - late.askedAtNanos), MOST_GROWTH * late.allowedNanos);
+            late.job.timeoutNanos = Math.min(Math.max(late.job.timeoutNanos, needed), LONGEST_TIMEOUT_NANOS);
+        }
         long id = answer.id() & ~1L;
         Attempt attempt = attempts.get(id);
         if (attempt == null
@@ -222,7 +256,7 @@ public final class PartitionDriver {
         return topic != null && topic.partitioning().equals(job.change);
     }
 
-    private void start(Job job, long now) {
+    private void start(Job job) {
         TopicAction action = job.change.deleting() ? TopicAction.DELETE : TopicAction.PREPARE_PARTITION;
         Table table = owner.table();
         Map<Integer, List<TopicOrder>> byNode = job.left.stream()
@@ -235,7 +269,7 @@ public final class PartitionDriver {
             Member member = table.member(node);
             if (member != null && member.live()) {
                 long id = random.nextLong(Long.MIN_VALUE, 0) & ~1L;
-                Attempt attempt = new Attempt(job, member.info().peer(), orders.size(), now + TIMEOUT_NANOS);
+                Attempt attempt = new Attempt(job, member, orders.size());
                 attempts.put(id, attempt);
                 job.openAttempts++;
                 partitionsInFlight += attempt.size;
@@ -252,8 +286,9 @@ public final class PartitionDriver {
             return;
         }
         attempt.asked = orders;
+        attempt.askedAtNanos = clock.nanos();
         Directory.Manage question = new Directory.Manage(questionId(id, attempt), orders);
-        owner.afterConfirmation(() -> network.send(attempt.node, question));
+        owner.afterConfirmation(() -> network.send(attempt.node.info().peer(), question));
     }
 
     /** The lowest bit tells the answer to a creation from a repeated answer to its preparation. */

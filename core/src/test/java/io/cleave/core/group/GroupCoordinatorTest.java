@@ -66,6 +66,19 @@ class GroupCoordinatorTest {
     }
 
     @Test
+    void aMemberThatNamesAnUnlistedTopicTakesTheLead() {
+        Sender withPattern = joinAlone("");
+        var client = new GroupMember.Client("c", "h", (int) SESSION.toMillis(), (int) REBALANCE.toMillis());
+        Subscriptions naming = Subscriptions.of(Map.of("range", Bytes.EMPTY)).namingUnlistedTopic();
+
+        List<Joined> newcomer =
+                send(new GroupRequest.Join(ID, Sender.NO_MEMBER, client, "consumer", naming, false, true));
+
+        assertThat(join(withPattern, "range").get(0).leader())
+                .isEqualTo(newcomer.get(0).memberId());
+    }
+
+    @Test
     void aDescriptionKeepsItsSubscriptionsThroughMoves_alsoAStaticMembersAfterItsRestart() {
         joinAlone("static");
         for (int restarts = 0; restarts < 2; restarts++) {

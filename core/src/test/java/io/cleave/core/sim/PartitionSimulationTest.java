@@ -171,6 +171,30 @@ class PartitionSimulationTest {
                 s.cluster.hostOf(s.table().partitionOf(order.partition().hash()).owner()), order);
     }
 
+    @Test
+    void aTopicIsCreatedAndDeletedThoughEveryAnswerTakesSeconds() {
+        Scenario.idle(s -> {
+            Set<SimulatedNetwork.Packet> delayed = new HashSet<>();
+            s.wire.drop(packet -> {
+                boolean isHeld = packet.message() instanceof Directory.Managed && delayed.add(packet);
+                if (isHeld) {
+                    s.world.after(3 * SECOND, () -> s.wire.send(packet));
+                }
+                return isHeld;
+            });
+            NodeHost owner = s.ownerOf("wide");
+
+            s.order(owner, TopicOrder.of(TopicAction.CREATE, PartitionRef.named("wide"), PARTITIONS));
+            s.world.runFor(25 * SECOND);
+            assertThat(s.manage(owner, TopicAction.CHECK, "wide")).isEqualTo(Outcome.OK);
+
+            s.delete(owner, "wide");
+            s.world.runFor(10 * SECOND);
+            assertThat(s.manage(owner, TopicAction.CHECK, "wide")).isEqualTo(Outcome.NO_SUCH_TOPIC);
+            s.loseNothing();
+        });
+    }
+
     private static void loseOrders(Scenario s, TopicAction action) {
         s.wire.drop(packet -> isOrderTo(action, packet));
     }

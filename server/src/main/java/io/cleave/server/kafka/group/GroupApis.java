@@ -35,7 +35,11 @@ public final class GroupApis {
         this.tables = tables;
         GroupCalls calls = new GroupCalls(
                 broker, new RelayedChanges(relay.changes, tables.get().ringVersion()), thread);
-        membership = new MembershipApi(calls, relay, new UnreadPartitions(calls, directory));
+        membership = new MembershipApi(
+                calls,
+                relay,
+                new UnreadPartitions(calls, directory),
+                new UnlistedSubscriptions(() -> tables.get().unlistedPrefixes()));
         offsets = new OffsetsApi(calls, directory, new RepeatedCommits(), relay);
         admin = new GroupAdminApi(calls, shares, relay);
     }

@@ -48,8 +48,10 @@ final class MembershipApi {
     private final GroupCalls calls;
     private final HeartbeatRelay relay;
     private final UnreadPartitions unread;
+    private final UnlistedSubscriptions unlisted;
 
-    MembershipApi(GroupCalls calls, HeartbeatRelay relay, UnreadPartitions unread) {
+    MembershipApi(GroupCalls calls, HeartbeatRelay relay, UnreadPartitions unread, UnlistedSubscriptions unlisted) {
+        this.unlisted = unlisted;
         this.unread = unread;
         this.calls = calls;
         this.relay = relay;
@@ -71,7 +73,7 @@ final class MembershipApi {
                 sender(asked.memberId(), asked.groupInstanceId(), -1),
                 client,
                 asked.protocolType(),
-                Subscriptions.of(offered),
+                unlisted.marked(asked.protocolType(), Subscriptions.of(offered)),
                 request.version() >= FIRST_JOIN_THAT_TAKES_AN_ID,
                 request.version() >= FIRST_JOIN_THAT_SKIPS_ASSIGNMENT);
         return unread.existFor(request, join)

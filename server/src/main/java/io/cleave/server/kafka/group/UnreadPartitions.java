@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
  * rebalance when it sees a topic appear or grow, but a new process takes the topics as it finds them.
  */
 record UnreadPartitions(GroupCalls calls, TopicDirectory directory) {
-    private static final String CONSUMERS = "consumer";
+    static final String CONSUMERS = "consumer";
 
     /** Only so many topics are looked up. */
     private static final int MAX_TOPICS = 4096;
@@ -102,13 +102,13 @@ record UnreadPartitions(GroupCalls calls, TopicDirectory directory) {
         return TopicNames.isLegal(topic) && request.access().scope().permits(Permission.DESCRIBE, topic);
     }
 
-    private static ByteReader afterVersion(Bytes bytes) {
+    static ByteReader afterVersion(Bytes bytes) {
         ByteReader in = new ByteReader(bytes.array());
         in.slice(Short.BYTES);
         return in;
     }
 
-    private static String name(ByteReader in) {
+    static String name(ByteReader in) {
         return new String(in.raw(in.int8() << Byte.SIZE | in.int8()), StandardCharsets.UTF_8);
     }
 }
