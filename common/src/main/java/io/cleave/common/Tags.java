@@ -65,6 +65,9 @@ public final class Tags {
      */
     public static final int FOR_STOCK_PRODUCERS = 10_020;
 
+    /** In a Produce request of Cleave's client, and empty: it has other connections for carriers, and wants their batches sent back from this one. */
+    public static final int NO_CARRIERS = 10_089;
+
     /**
      * In a topic of a gateway's Produce request, in place of its name: its id, as 16 bytes. So one request can hold the
      * batches of producers that use ids and of those that use names.

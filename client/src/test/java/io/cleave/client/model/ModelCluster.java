@@ -3,6 +3,7 @@ package io.cleave.client.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.common.RelayTags;
+import io.cleave.common.Tags;
 import io.cleave.core.Clock;
 import io.cleave.core.protocol.Relayed;
 import io.cleave.core.ring.HashRange;
@@ -38,6 +39,7 @@ public final class ModelCluster implements Clock {
     private final Map<String, ModelTopic> topics = new HashMap<>();
     private final Map<Integer, Map<String, Long>> sessions = new HashMap<>();
     private final Set<String> rejected = new HashSet<>();
+    private final Set<String> carriers = new HashSet<>();
     private boolean full;
     private Ring ring = Ring.UNKNOWN.apply(new RingUpdate(
             0,
@@ -79,6 +81,14 @@ public final class ModelCluster implements Clock {
     /** From now on no node has memory for any topic. */
     public void fill() {
         full = true;
+    }
+
+    public void makeCarrier(String name) {
+        carriers.add(name);
+    }
+
+    boolean hasCarriers() {
+        return !carriers.isEmpty();
     }
 
     public void reject(String name) {
@@ -136,6 +146,9 @@ public final class ModelCluster implements Clock {
                 result.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
             } else if (rejected.contains(topic.name())) {
                 result.setErrorCode(Errors.INVALID_TOPIC_EXCEPTION.code());
+            } else if (carriers.contains(topic.name())
+                    && request.unknownTaggedFields().stream().anyMatch(field -> field.tag() == Tags.NO_CARRIERS)) {
+                result.setErrorCode(Errors.PREFERRED_LEADER_NOT_AVAILABLE.code());
             } else if (full) {
                 result.setErrorCode(Errors.POLICY_VIOLATION.code()).setErrorMessage("no memory for more topics");
             } else {

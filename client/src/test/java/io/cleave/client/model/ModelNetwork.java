@@ -22,7 +22,10 @@ public final class ModelNetwork {
 
     public static final int TO_RELAYS = 2 * ModelCluster.NODES;
 
-    private static final int LINKS = 3 * ModelCluster.NODES;
+    /** From here on there are four more links to each node, for carriers. */
+    public static final int LANES = 3 * ModelCluster.NODES;
+
+    private static final int LINKS = LANES + 4 * ModelCluster.NODES;
 
     private record Asked(int node, ApiMessage request, Transport.Reply reply) {}
 
@@ -90,7 +93,7 @@ public final class ModelNetwork {
 
         @Override
         public Transport aside() {
-            return new Lines(ASIDE);
+            return new Lines(firstLink == 0 ? ASIDE : Math.max(LANES, firstLink + ModelCluster.NODES));
         }
 
         @Override
@@ -161,7 +164,7 @@ public final class ModelNetwork {
 
     /** One random thing that a network may do. */
     public void misbehave(RandomGenerator random) {
-        int link = random.nextInt(cluster.recommendsRelays() ? LINKS : TO_RELAYS);
+        int link = random.nextInt(cluster.hasCarriers() ? LINKS : cluster.recommendsRelays() ? LANES : TO_RELAYS);
         int draw = random.nextInt(100);
         if (draw < 42) {
             arrive(link);

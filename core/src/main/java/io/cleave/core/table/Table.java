@@ -150,6 +150,15 @@ public final class Table {
         return false;
     }
 
+    public boolean notesCarrier(String topic) {
+        for (Family family : state.families()) {
+            if (family.notes().carrierPartitions() > 0 && topic.equals(family.prefix())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** An empty one if the table has none. */
     public Family familyEntry(String prefix) {
         return state.families().stream()

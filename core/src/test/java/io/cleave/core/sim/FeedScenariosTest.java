@@ -92,6 +92,18 @@ class FeedScenariosTest {
             return held;
         }
 
+        void delayReplies(long nanos, Predicate<SimulatedNetwork.Packet> chosen) {
+            Set<SimulatedNetwork.Packet> delayed = Collections.newSetFromMap(new IdentityHashMap<>());
+            s.wire.drop(packet -> {
+                boolean delays =
+                        packet.message() instanceof Carried.Replies && chosen.test(packet) && delayed.add(packet);
+                if (delays) {
+                    s.world.after(nanos, () -> s.wire.send(packet));
+                }
+                return delays;
+            });
+        }
+
         void refuseOffersExceptToFirstPartition() {
             s.wire.drop(packet -> {
                 if (packet.message() instanceof Fed.Offers offers
@@ -114,19 +126,35 @@ class FeedScenariosTest {
     @Test
     void slowAnswersOnlyDelayTheFeed() {
         Family.run(f -> {
-            Set<SimulatedNetwork.Packet> delayed = Collections.newSetFromMap(new IdentityHashMap<>());
-            f.s.wire.drop(packet -> {
-                boolean delays = packet.message() instanceof Carried.Replies && delayed.add(packet);
-                if (delays) {
-                    f.s.world.after(3 * SECOND, () -> f.s.wire.send(packet));
-                }
-                return delays;
-            });
+            f.delayReplies(3 * SECOND, packet -> true);
             for (int records = 1; records <= 3; records++) {
                 f.append();
                 f.s.world.runFor(40 * SECOND);
                 assertThat(f.clients.read()).hasSize(records);
             }
+        });
+    }
+
+    @Test
+    void aSlowOwnersRecordsReachAFeedThatAFastOneKeepsBusy() {
+        Family.run(f -> {
+            f.delayReplies(SECOND, packet -> packet.to().equals(f.owner.address()));
+            PartitionRef near = IntStream.iterate(0, number -> number + 1)
+                    .mapToObj(CarriedRecord::refOf)
+                    .filter(ref -> f.s.ownerOf(ref.topic()).id() == f.feedsOwner.id())
+                    .findFirst()
+                    .orElseThrow();
+            ByteBuffer batch = CarriedRecord.batchOf(List.of(new CarriedRecord(0, 0, 0)));
+            for (int turn = 0; turn < 200; turn++) {
+                f.s.appendAll(f.feedsOwner, List.of(new Append(near, true, Append.NO_PRODUCER, 0, -1, 1, 0, batch)));
+                if (turn == 20) {
+                    f.append();
+                }
+                f.s.world.runFor(100 * MS);
+            }
+            assertThat(f.clients.read())
+                    .extracting(each -> each.member().topic())
+                    .containsOnlyOnce(f.member.topic());
         });
     }
 

@@ -3,6 +3,7 @@ package io.cleave.gateway.produce;
 import io.cleave.client.internal.transport.Activity;
 import io.cleave.client.internal.transport.Backoff;
 import io.cleave.client.internal.transport.BackoffQueue;
+import io.cleave.client.internal.transport.CarrierLanes;
 import io.cleave.client.internal.transport.Destinations;
 import io.cleave.client.internal.transport.Transport;
 import io.cleave.core.Clock;
@@ -42,7 +43,7 @@ public final class AppendRouter implements Activity {
     private final Map<PartitionQueue.Key, PartitionQueue> queues = new LinkedHashMap<>();
     private final Map<Integer, Outbox> outboxes = new HashMap<>();
     private final Map<Integer, Outbox> outboxesAside = new HashMap<>();
-    private final Map<Integer, CarrierLanes> lanes = new HashMap<>();
+    private final Map<Integer, CarrierLanes<Outbox>> lanes = new HashMap<>();
     private final Set<Outbox> nonEmpty = new LinkedHashSet<>();
     private final BackoffQueue<PartitionQueue> resting = new BackoffQueue<>();
     private final SequenceGaps gaps = new SequenceGaps();
@@ -250,7 +251,8 @@ public final class AppendRouter implements Activity {
         if (!carriers.isEmpty() && carriers.contains(queue.key.partition().hash())) {
             return lanes.computeIfAbsent(
                             route.node(),
-                            node -> new CarrierLanes(transport.aside().aside(), node))
+                            node -> new CarrierLanes<>(
+                                    transport, node, lane -> new Outbox(lane, node, true), Outbox::isIdle))
                     .outboxFor(queue.key.partition().hash());
         }
         return !recovering.isEmpty() && recovering.contains(route)

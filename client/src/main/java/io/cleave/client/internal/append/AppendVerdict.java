@@ -7,6 +7,8 @@ import org.apache.kafka.common.protocol.Errors;
 enum AppendVerdict {
     STORED(Attempt.Result.STORED),
     WRONG_NODE(Attempt.Result.REFUSED),
+    /** It is a carrier's, and needs a connection on which it can hold up nothing else. */
+    WRONG_CONNECTION(Attempt.Result.REFUSED),
     /** The topic has no room for another producer just now. */
     TOO_MANY_PRODUCERS(Attempt.Result.REFUSED),
     /** The cluster's disks have no room just now. */
@@ -38,15 +40,16 @@ enum AppendVerdict {
         return this == TOO_MANY_PRODUCERS || this == DISK_FULL;
     }
 
-    /** Whether the node works, and the fault is the batch's. That one isn't sent again, so there is nothing to wait for. */
+    /** Whether the node works, and the fault is the batch's. That one isn't sent again in the same way, so there is nothing to wait for. */
     boolean judgesTheBatch() {
-        return this == TOO_LARGE || this == REJECTED;
+        return this == TOO_LARGE || this == REJECTED || this == WRONG_CONNECTION;
     }
 
     static AppendVerdict of(Errors error) {
         return switch (error) {
             case NONE -> STORED;
             case NOT_LEADER_OR_FOLLOWER -> WRONG_NODE;
+            case PREFERRED_LEADER_NOT_AVAILABLE -> WRONG_CONNECTION;
             case NOT_ENOUGH_REPLICAS -> TOO_MANY_PRODUCERS;
             case KAFKA_STORAGE_ERROR -> DISK_FULL;
             case UNKNOWN_PRODUCER_ID -> FORGOTTEN;

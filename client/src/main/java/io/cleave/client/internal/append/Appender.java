@@ -6,6 +6,7 @@ import io.cleave.client.ClientOptions;
 import io.cleave.client.internal.transport.Activity;
 import io.cleave.client.internal.transport.Backoff;
 import io.cleave.client.internal.transport.BackoffQueue;
+import io.cleave.client.internal.transport.CarrierLanes;
 import io.cleave.client.internal.transport.Destinations;
 import io.cleave.client.internal.transport.Transport;
 import io.cleave.common.RelayTags;
@@ -18,6 +19,8 @@ import io.cleave.core.ring.TopicNames;
 import io.cleave.core.table.Incarnation;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -40,6 +43,8 @@ public final class Appender implements Activity {
     /** What an attempt counts as when no answer came, or when the client stopped waiting for one. */
     private static final Errors NO_ANSWER = Errors.NETWORK_EXCEPTION;
 
+    private static final int MAX_CARRIERS = 1 << 16;
+
     private final Transport transport;
     private final Clock clock;
     private final long clientSeed;
@@ -51,6 +56,11 @@ public final class Appender implements Activity {
     private final Map<PartitionRef, PartitionQueue> queues = new LinkedHashMap<>();
     private final Int2ObjectMap<Outbox> outboxes = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectMap<Outbox> outboxesAside = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<CarrierLanes<Outbox>> lanes = new Int2ObjectOpenHashMap<>();
+
+    /** The hashes of carriers' partitions, as nodes have pointed them out. */
+    private final LongSet carriers = new LongOpenHashSet();
+
     private final BacklogPacers pacers;
     private final List<Outbox> nonEmpty = new ArrayList<>();
     /** Those whose relay has failed, perhaps because the owner has. */
@@ -174,6 +184,9 @@ public final class Appender implements Activity {
         for (Route route : ring.routesSince(ringVersion)) {
             endBackoff(outboxes.get(route.node()), now);
             endBackoff(outboxesAside.get(route.node()), now);
+            if (lanes.containsKey(route.node())) {
+                lanesTo(route.node()).outboxes().forEach(lane -> endBackoff(lane, now));
+            }
         }
         ringVersion = ring.version();
     }
@@ -229,15 +242,32 @@ public final class Appender implements Activity {
 
     /** When a queue changes connection a batch may overtake another. The node refuses it, and it is sent again. */
     private Outbox outboxFor(PartitionQueue queue) {
-        boolean aside = pacers.isScouting(queue.hash);
-        return outboxFor(queue.node, aside);
+        return carriers.contains(queue.hash)
+                ? lanesTo(queue.node).outboxFor(queue.hash)
+                : outboxFor(queue.node, pacers.isScouting(queue.hash));
+    }
+
+    private CarrierLanes<Outbox> lanesTo(int node) {
+        return lanes.computeIfAbsent(
+                node,
+                absent -> new CarrierLanes<>(
+                        transport, node, lane -> new Outbox(lane, node, true, clientSeed), Outbox::isIdle));
+    }
+
+    private void noteCarrier(PartitionQueue queue) {
+        if (carriers.size() == MAX_CARRIERS) {
+            carriers.clear();
+        }
+        if (carriers.add(queue.hash)) {
+            unqueue(queue::equals);
+        }
     }
 
     private Outbox outboxFor(int node, boolean aside) {
         Int2ObjectMap<Outbox> byNode = aside ? outboxesAside : outboxes;
         Outbox outbox = byNode.get(node);
         if (outbox == null) {
-            outbox = new Outbox(aside ? transport.aside() : transport, node, clientSeed);
+            outbox = new Outbox(aside ? transport.aside() : transport, node, false, clientSeed);
             byNode.put(node, outbox);
         }
         return outbox;
@@ -255,9 +285,10 @@ public final class Appender implements Activity {
             return due;
         }
         while (outbox.canSend()) {
-            RelayChoice.Relay via = outbox.fillsItsRequests() && outbox.transport.isReady(outbox.node)
-                    ? outbox.relays.bypass()
-                    : outbox.relays.pick(outbox.transport, now);
+            RelayChoice.Relay via =
+                    outbox.isForCarriers || (outbox.fillsItsRequests() && outbox.transport.isReady(outbox.node))
+                            ? outbox.relays.bypass()
+                            : outbox.relays.pick(outbox.transport, now);
             if (via == null && outbox.relays.isChangingRelay(now)) {
                 break;
             }
@@ -271,7 +302,13 @@ public final class Appender implements Activity {
                 break;
             }
             InFlightRequest flight = new InFlightRequest(
-                    flights++, outbox.node, via, transport.ring().version(), now, new ArrayList<>());
+                    flights++,
+                    outbox.node,
+                    via,
+                    outbox.isForCarriers,
+                    transport.ring().version(),
+                    now,
+                    new ArrayList<>());
             outbox.load(flight, clock.wallMillis());
             if (!flight.batches().isEmpty()) {
                 send(outbox, flight);
@@ -304,7 +341,7 @@ public final class Appender implements Activity {
                 if (outbox.relays.isOwnerInDoubt()) {
                     doubted.add(outbox);
                 }
-                Destinations.connect(transport, response);
+                Destinations.connect(outbox.isForCarriers ? outbox.transport : transport, response);
                 boolean anyJudged = flightEnded(flight, (ProduceResponseData) response);
                 noteOutcome(outbox, anyJudged || flight.hasStoredAny(), now);
             }
@@ -349,7 +386,11 @@ public final class Appender implements Activity {
                 batch.noteTime(clock.nanos(), clock.wallMillis());
             }
             endAttempt(batch, flight, error, error == Errors.NONE && result != null ? result.baseOffset() : -1);
-            boolean judged = AppendVerdict.of(error).judgesTheBatch();
+            AppendVerdict verdict = AppendVerdict.of(error);
+            if (verdict == AppendVerdict.WRONG_CONNECTION) {
+                noteCarrier(queue);
+            }
+            boolean judged = verdict.judgesTheBatch();
             anyJudged |= judged && batch.sentAsFirst;
             if (batch.isStored() || (judged && batch.sentAsFirst)) {
                 queue.retries = 0;
@@ -359,7 +400,7 @@ public final class Appender implements Activity {
                 queue.resting = true;
                 resting.add(queue, clock.nanos() + Backoff.nanos(queue.retries++));
             }
-            if (AppendVerdict.of(error).mayLastLong()) {
+            if (verdict.mayLastLong()) {
                 // It may wait for minutes, and an heir's other topics mustn't wait behind it.
                 admitAfter(queue);
             }

@@ -17,6 +17,7 @@ final class Outbox {
 
     final Transport transport;
     final int node;
+    final boolean isForCarriers;
     final RelayChoice relays;
     final OutageBackoff backoff = new OutageBackoff();
     private final ArrayDeque<PartitionQueue> queues = new ArrayDeque<>();
@@ -26,7 +27,8 @@ final class Outbox {
     private boolean urgent;
     private boolean direct = true;
 
-    Outbox(Transport transport, int node, long clientSeed) {
+    Outbox(Transport transport, int node, boolean isForCarriers, long clientSeed) {
+        this.isForCarriers = isForCarriers;
         relays = new RelayChoice(clientSeed);
         this.transport = transport;
         this.node = node;
@@ -88,6 +90,11 @@ final class Outbox {
 
     boolean isWaiting() {
         return !queues.isEmpty() || window.unanswered() > 0;
+    }
+
+    /** Whether another topic that used it would find nothing to wait for. */
+    boolean isIdle() {
+        return !isWaiting() && !backoff.isProbing();
     }
 
     /** Puts one batch from each of the first queues on the flight, which must be sent unless it stays empty. */

@@ -30,26 +30,32 @@ class AppenderModelTest {
     @ParameterizedTest
     @EnumSource
     void everyFutureTellsTheTruth(Hardship hardship) {
-        runAll(hardship, false);
+        runAll(hardship, false, false);
     }
 
     @ParameterizedTest
     @EnumSource
     void soItDoesThroughRelays(Hardship hardship) {
-        runAll(hardship, true);
+        runAll(hardship, true, false);
     }
 
-    private static void runAll(Hardship hardship, boolean relayed) {
-        for (int seed = 0; seed < SEEDS; seed++) {
+    @ParameterizedTest
+    @EnumSource
+    void soItDoesWhileTopicsTurnOutToBeCarriers(Hardship hardship) {
+        runAll(hardship, true, true);
+    }
+
+    private static void runAll(Hardship hardship, boolean relayed, boolean carried) {
+        for (int seed = 0; seed < (carried ? SEEDS / 4 : SEEDS); seed++) {
             try {
-                run(new SplittableRandom(seed), hardship, relayed);
+                run(new SplittableRandom(seed), hardship, relayed, carried);
             } catch (AssertionError | RuntimeException e) {
                 throw new AssertionError("seed " + seed, e);
             }
         }
     }
 
-    private static void run(RandomGenerator random, Hardship hardship, boolean relayed) {
+    private static void run(RandomGenerator random, Hardship hardship, boolean relayed, boolean carried) {
         Writer writer = new Writer(hardship == Hardship.TIMEOUTS ? Duration.ofMillis(30) : Duration.ofDays(1));
         if (relayed) {
             writer.cluster.recommendRelays();
@@ -60,6 +66,9 @@ class AppenderModelTest {
         List<List<String>> logs = new ArrayList<>();
         for (int step = 0; step < 1500; step++) {
             String topic = TOPICS.get(random.nextInt(TOPICS.size()));
+            if (carried && step % 300 == 299) {
+                writer.cluster.makeCarrier(topic);
+            }
             int draw = random.nextInt(200);
             if (draw < 40) {
                 writer.append(topic);

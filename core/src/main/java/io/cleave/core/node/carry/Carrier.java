@@ -95,6 +95,10 @@ final class Carrier {
         unasked.add(arrival);
     }
 
+    String name() {
+        return topic.name();
+    }
+
     long heapBytes() {
         return undurableHeapBytes + deliveries.heapBytes();
     }

@@ -1,6 +1,7 @@
 package io.cleave.core.node.carry;
 
 import io.cleave.core.node.courier.Courier;
+import io.cleave.core.node.courier.HeapShares;
 import io.cleave.core.node.serve.RequestHandler;
 import io.cleave.core.node.serve.TopicStore;
 import io.cleave.core.node.state.NodeEnvironment;
@@ -21,9 +22,6 @@ import java.util.function.Consumer;
 
 /** An incarnation's work for the partitions of carriers that it serves, or has lately served. */
 public final class Carriers {
-    /** Beyond it, arriving batches stay as they came, in their requests' share of the memory. */
-    private static final long MAX_HEAP_BYTES = 32 << 20;
-
     private static final Courier.Kind<Carried.Errand, Carried.Reply> ERRANDS = new Courier.Kind<>(
             0,
             Carried.Errand::hash,
@@ -46,6 +44,9 @@ public final class Carriers {
 
     /** A partition that has left and come back is another object. */
     private final Map<Topic, Carrier> busy = new LinkedHashMap<>();
+
+    /** The batches of a carrier that has no room stay as they came, in their requests' share of the memory. */
+    private final HeapShares heap = new HeapShares(32 << 20, 32 << 20);
 
     public Carriers(OwnerState state, NodeEnvironment environment, RequestHandler handler, TopicStore store) {
         this.state = state;
@@ -89,15 +90,15 @@ public final class Carriers {
     /** Returns when to be called again. */
     public long step(long nowNanos) {
         long wakeAt = Long.MAX_VALUE;
-        long heapBytes = 0;
+        heap.clear();
         if (!busy.isEmpty()) {
             for (Carrier carrier : List.copyOf(busy.values())) {
                 wakeAt = Math.min(wakeAt, carrier.step(nowNanos));
-                heapBytes += carrier.heapBytes();
+                heap.add(carrier.name(), carrier.heapBytes());
             }
             busy.values().removeIf(Carrier::isIdle);
         }
-        divider.step(heapBytes < MAX_HEAP_BYTES);
+        divider.step(heap);
         reporter.step(nowNanos);
         return Math.min(wakeAt, courier.step(nowNanos));
     }

@@ -1,19 +1,26 @@
 package io.cleave.core.node.carry;
 
+import io.cleave.core.node.courier.HeapShares;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.topic.KeyedParts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
-/** Divides arriving batches by key, in their order. That is done off the node's thread, since it may mean inflating them. */
+/** Divides each carrier's arriving batches by key, in their order. That is done off the node's thread, since it may mean inflating them. */
 final class Divider {
     private static final long HEAP_BYTES_PER_TASK = 1 << 20;
     private static final int MAX_BATCHES_PER_TASK = 256;
 
     private final NodeEnvironment environment;
-    private final Deque<Arrival> waiting = new ArrayDeque<>();
+
+    /** By carrier, in the order of their turns. */
+    private final Map<String, Deque<Arrival>> waiting = new LinkedHashMap<>();
+
     private boolean isBusy;
 
     Divider(NodeEnvironment environment) {
@@ -21,19 +28,31 @@ final class Divider {
     }
 
     void add(Arrival arrival) {
-        waiting.add(arrival);
+        waiting.computeIfAbsent(arrival.carrier, absent -> new ArrayDeque<>()).add(arrival);
     }
 
-    /** @param hasRoom whether the parts that the node holds already leave memory for more */
-    void step(boolean hasRoom) {
-        while (!isBusy && !waiting.isEmpty() && waiting.element().isDecided()) {
-            waiting.remove();
-        }
-        if (isBusy || !hasRoom || waiting.isEmpty()) {
+    /** @param heap counts the parts that the node holds already */
+    void step(HeapShares heap) {
+        if (isBusy || waiting.isEmpty()) {
             return;
         }
+        List<Arrival> offered = new ArrayList<>();
+        waiting.forEach((carrier, arrivals) -> {
+            while (!arrivals.isEmpty() && arrivals.element().isDecided()) {
+                arrivals.remove();
+            }
+            if (heap.hasRoomFor(carrier)) {
+                arrivals.stream().limit(MAX_BATCHES_PER_TASK - offered.size()).forEach(offered::add);
+            }
+        });
+        waiting.values().removeIf(Deque::isEmpty);
+        if (!offered.isEmpty()) {
+            divideFirstOf(offered);
+        }
+    }
+
+    private void divideFirstOf(List<Arrival> offered) {
         isBusy = true;
-        List<Arrival> offered = waiting.stream().limit(MAX_BATCHES_PER_TASK).toList();
         environment.background().execute(() -> {
             List<KeyedParts> divided = new ArrayList<>();
             for (long bytes = 0; bytes < HEAP_BYTES_PER_TASK && divided.size() < offered.size(); ) {
@@ -44,8 +63,18 @@ final class Divider {
             }
             environment.mailbox().execute(() -> {
                 isBusy = false;
-                divided.forEach(parts -> waiting.remove().parts = parts);
+                for (int i = 0; i < divided.size(); i++) {
+                    endTurn(offered.get(i).carrier, divided.get(i));
+                }
             });
         });
+    }
+
+    private void endTurn(String carrier, KeyedParts partsOfOldest) {
+        Deque<Arrival> arrivals = Objects.requireNonNull(waiting.remove(carrier));
+        arrivals.remove().parts = partsOfOldest;
+        if (!arrivals.isEmpty()) {
+            waiting.put(carrier, arrivals);
+        }
     }
 }

@@ -12,62 +12,25 @@ import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.StoredBatch;
 import io.cleave.core.topic.Topic;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
 
-/**
- * One partition of a feed that has work in hand. It remembers how far each member has got until that member has durably
- * confirmed a receipt, and for a while after. An offer that rests on older knowledge than it remembers is refused.
- */
+/** One partition of a feed that has work in hand. An offer that rests on older knowledge than its {@link FeedMemory} is refused. */
 final class FeedPartition implements InheritedBatches.Heir<List<Fed.Span>> {
-    /** An offer that has been on its way for longer costs another round trip. */
-    private static final long MEMORY_NANOS = Duration.ofMillis(500).toNanos();
-
     /** The next owner repeats the receipts of so long. */
     private static final long CURSOR_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
-
-    private static final int HEAP_BYTES_PER_SPAN = 200;
-
-    private record Member(long hash, long life) {
-        Member(Fed.Span span) {
-            this(span.hash(), span.life());
-        }
-    }
-
-    private static final class Batch {
-        final long end;
-        final List<Fed.Span> spans;
-        int unconfirmed;
-        long forgetAtNanos;
-
-        Batch(long end, List<Fed.Span> spans) {
-            this.end = end;
-            this.spans = spans;
-            unconfirmed = spans.size();
-        }
-    }
 
     private final Topic topic;
     private final FeedSite site;
     private final Courier<Fed.Receipt, Carried.Reply> courier;
     private final InheritedBatches<List<Fed.Span>> inherited;
-    private final Queue<Batch> unreceipted = new ArrayDeque<>();
-    private final Queue<Batch> receipted = new ArrayDeque<>();
-
-    /** For the members in the batches of those two queues. */
-    private final Map<Member, Long> fedTo = new HashMap<>();
+    private final FeedMemory memory;
 
     private CarrierCursor cursor;
     private long cursorDueNanos;
-    private long rememberedFrom;
-    private long receiptedTo;
-    private long heapBytes;
 
     /** The topic must have a cursor. */
     FeedPartition(Topic topic, FeedSite site, Courier<Fed.Receipt, Carried.Reply> courier) {
@@ -76,9 +39,8 @@ final class FeedPartition implements InheritedBatches.Heir<List<Fed.Span>> {
         this.courier = courier;
         cursor = Objects.requireNonNull(topic.cursor());
         cursorDueNanos = site.nanos() + CURSOR_INTERVAL_NANOS;
-        rememberedFrom = cursor.deliveredTo();
-        receiptedTo = rememberedFrom;
-        inherited = new InheritedBatches<>(topic, receiptedTo, site.state(), site.environment(), this);
+        memory = new FeedMemory(cursor.deliveredTo());
+        inherited = new InheritedBatches<>(topic, cursor.deliveredTo(), site.state(), site.environment(), this);
     }
 
     /** For an offer of its cursor's loss version. */
@@ -86,11 +48,13 @@ final class FeedPartition implements InheritedBatches.Heir<List<Fed.Span>> {
         if (!inherited.areRead()) {
             return FeedSite.ASK_AGAIN;
         }
-        if (offer.receiptedTo() < rememberedFrom) {
+        long receiptedTo = memory.receiptedTo();
+        if (offer.receiptedTo() < memory.rememberedFrom()) {
+            offer.spans().stream().findFirst().ifPresent(first -> memory.refusedAsTooOld(first, site.nanos()));
             return new Carried.Reply(Outcome.NEEDS_TICKET, receiptedTo);
         }
         for (Fed.Span span : offer.spans()) {
-            if (span.from() < fedTo.getOrDefault(new Member(span), 0L)) {
+            if (memory.hasAnyOf(span)) {
                 return new Carried.Reply(Outcome.OLD_DUPLICATE, receiptedTo);
             }
         }
@@ -114,11 +78,15 @@ final class FeedPartition implements InheritedBatches.Heir<List<Fed.Span>> {
 
     @Override
     public long heapBytes(List<Fed.Span> spans) {
-        return (long) spans.size() * HEAP_BYTES_PER_SPAN;
+        return 2L * spans.size() * FeedMemory.HEAP_BYTES_PER_ENTRY;
     }
 
     long heapBytes() {
-        return heapBytes;
+        return memory.heapBytes();
+    }
+
+    String name() {
+        return topic.name();
     }
 
     @Override
@@ -146,42 +114,30 @@ final class FeedPartition implements InheritedBatches.Heir<List<Fed.Span>> {
     }
 
     boolean isIdle() {
-        return rememberedFrom == topic.end() && cursor.deliveredTo() == topic.end();
+        return memory.rememberedFrom() == topic.end() && cursor.deliveredTo() == topic.end();
     }
 
-    /** Returns when to be called again. */
-    long step(long nowNanos) {
-        while (!unreceipted.isEmpty() && unreceipted.element().unconfirmed == 0) {
-            Batch batch = unreceipted.remove();
-            batch.forgetAtNanos = nowNanos + MEMORY_NANOS;
-            receiptedTo = batch.end;
-            receipted.add(batch);
-        }
-        while (!receipted.isEmpty() && receipted.element().forgetAtNanos <= nowNanos) {
-            Batch batch = receipted.remove();
-            batch.spans.forEach(span -> fedTo.remove(new Member(span), span.to()));
-            rememberedFrom = batch.end;
-            heapBytes -= heapBytes(batch.spans);
-        }
+    /** Returns when to be called again. Without room in the heap, it reads back no more. */
+    long step(long nowNanos, boolean hasRoom) {
+        memory.step(nowNanos, hasRoom);
         if (hasCursorToStore() && nowNanos >= cursorDueNanos) {
             cursorDueNanos = nowNanos + CURSOR_INTERVAL_NANOS;
-            cursor = new CarrierCursor(0, cursor.lossVersion(), receiptedTo);
+            cursor = new CarrierCursor(0, cursor.lossVersion(), memory.receiptedTo());
             topic.moveCursor(cursor);
             site.store().replaceWith(topic);
         }
         // Heartbeats wake the node often enough for forgetting.
-        return Math.min(inherited.step(nowNanos), hasCursorToStore() ? cursorDueNanos : Long.MAX_VALUE);
+        return Math.min(
+                hasRoom ? inherited.step(nowNanos) : Long.MAX_VALUE,
+                hasCursorToStore() ? cursorDueNanos : Long.MAX_VALUE);
     }
 
     private boolean hasCursorToStore() {
-        return cursor.deliveredTo() < receiptedTo && !site.state().log.isOutOfSpace();
+        return cursor.deliveredTo() < memory.receiptedTo() && !site.state().log.isOutOfSpace();
     }
 
     private void remember(long end, List<Fed.Span> spans) {
-        Batch batch = new Batch(end, spans);
-        unreceipted.add(batch);
-        heapBytes += heapBytes(spans);
-        spans.forEach(span -> fedTo.put(new Member(span), span.to()));
+        FeedMemory.Batch batch = memory.add(end, spans);
         long feedLife = topic.ref().life();
         site.state()
                 .log
@@ -190,10 +146,11 @@ final class FeedPartition implements InheritedBatches.Heir<List<Fed.Span>> {
     }
 
     /** A receipt is true whoever sends it, so it goes on after a move. */
-    private record Confirmation(Fed.Receipt errand, Batch batch) implements Courier.Trip<Fed.Receipt, Carried.Reply> {
+    private record Confirmation(Fed.Receipt errand, FeedMemory.Batch batch)
+            implements Courier.Trip<Fed.Receipt, Carried.Reply> {
         @Override
         public boolean accepts(Carried.Reply reply) {
-            batch.unconfirmed--;
+            batch.confirmOne();
             return true;
         }
     }

@@ -2,6 +2,7 @@ package io.cleave.core.node.feed;
 
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.node.courier.Courier;
+import io.cleave.core.node.courier.HeapShares;
 import io.cleave.core.node.serve.ErrandServer;
 import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.protocol.Carried;
@@ -19,9 +20,7 @@ final class FeedPartitions {
     private static final Courier.Kind<Fed.Receipt, Carried.Reply> RECEIPTS =
             new Courier.Kind<>(2, Fed.Receipt::hash, receipt -> 0, Fed.Receipts::new, FeedSite.ASK_AGAIN::equals);
 
-    /** Beyond either, offers wait at their senders. */
-    private static final long MAX_HEAP_BYTES = 64 << 20;
-
+    /** Beyond it, offers wait at their senders. */
     private static final long MAX_LOG_BACKLOG_BYTES = 4 << 20;
 
     /** Of the disks' reserve, each time that they are full. Members are nearly always a little ahead, and their deletions wait for that. */
@@ -34,7 +33,9 @@ final class FeedPartitions {
     /** A partition that has left and come back is another object. */
     private final Map<Topic, FeedPartition> busy = new LinkedHashMap<>();
 
-    private long heapBytes;
+    /** The offers of a feed that has no room wait at their senders. */
+    private final HeapShares heap = new HeapShares(48 << 20, 16 << 20);
+
     private long bytesOnFullDisks;
 
     FeedPartitions(FeedSite site) {
@@ -69,13 +70,13 @@ final class FeedPartitions {
     /** Returns when to be called again. */
     long step(long nowNanos) {
         long wakeAt = Long.MAX_VALUE;
-        heapBytes = 0;
+        heap.clear();
         bytesOnFullDisks = site.state().log.isOutOfSpace() ? bytesOnFullDisks : 0;
         if (!busy.isEmpty()) {
             busy.values().removeIf(partition -> partition.isVoid() || partition.isIdle());
+            busy.values().forEach(partition -> heap.add(partition.name(), partition.heapBytes()));
             for (FeedPartition partition : busy.values()) {
-                wakeAt = Math.min(wakeAt, partition.step(nowNanos));
-                heapBytes += partition.heapBytes();
+                wakeAt = Math.min(wakeAt, partition.step(nowNanos, heap.hasRoomFor(partition.name())));
             }
         }
         return Math.min(wakeAt, courier.step(nowNanos));
@@ -99,7 +100,7 @@ final class FeedPartitions {
         if (offer.lossVersion() != site.lossVersion()
                 || bytesOnFullDisks >= BYTES_ON_FULL_DISKS
                 || log.backlogBytes() > MAX_LOG_BACKLOG_BYTES
-                || heapBytes > MAX_HEAP_BYTES) {
+                || !heap.hasRoomFor(topic.name())) {
             return FeedSite.ASK_AGAIN;
         }
         CarrierCursor cursor = topic.cursor();

@@ -53,6 +53,10 @@ final class Feeder {
         this.feeders = feeders;
     }
 
+    String feedName() {
+        return queue.feed.topic();
+    }
+
     long dueAtNanos() {
         return dueAtNanos;
     }
@@ -85,7 +89,7 @@ final class Feeder {
         if (queue.feedIsMissing()) {
             askWhetherFeedExists();
         } else if (!stretches.isEmpty()) {
-            vouch(known -> feeders.whenHeapHasRoom(() -> read(stretches, known)));
+            vouch(known -> feeders.whenHeapHasRoom(this, () -> read(stretches, known)));
         }
         return queue.feedIsMissing() || !stretches.isEmpty();
     }

@@ -2,6 +2,7 @@ package io.cleave.core.node.feed;
 
 import io.cleave.core.Invariant;
 import io.cleave.core.node.courier.Courier;
+import io.cleave.core.node.courier.HeapShares;
 import io.cleave.core.node.serve.ErrandServer;
 import io.cleave.core.node.state.ServedSweep;
 import io.cleave.core.node.state.UnfedMembers;
@@ -13,12 +14,13 @@ import io.cleave.core.topic.FedOffset;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.Topic;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Queue;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -27,8 +29,10 @@ final class Feeders {
     private static final Courier.Kind<Fed.Offer, Carried.Reply> OFFERS = new Courier.Kind<>(
             1, Fed.Offer::hash, offer -> offer.batch().length, Fed.Offers::new, FeedSite.ASK_AGAIN::equals);
 
-    /** No further offer is begun while those under way are of about this size. */
-    private static final long MAX_OFFERED_BYTES = 32 << 20;
+    /** While the offers under way are of about this size, only a feed with few of them begins another. */
+    private static final long COMMON_BYTES = 32 << 20;
+
+    private static final long RESERVE_BYTES = 16 << 20;
 
     /** The sweep pauses while so many members wait. */
     private static final int MAX_SWEPT_PLACES = 1 << 16;
@@ -42,7 +46,10 @@ final class Feeders {
     private final ErrandServer<Fed.Receipt, Carried.Reply> receipts;
     private final ServedSweep<Integer> sweep;
     private final Enrolment enrolment;
-    private final Queue<Runnable> awaitingHeap = new ArrayDeque<>();
+    private final Map<Feeder, Runnable> awaitingHeap = new LinkedHashMap<>();
+
+    /** Counted afresh for each use. */
+    private final HeapShares shares = new HeapShares(COMMON_BYTES, RESERVE_BYTES);
 
     /** An idle one is kept for what it has heard from its feed. */
     private final Map<UnfedQueue, Feeder> feeders = new HashMap<>();
@@ -112,16 +119,21 @@ final class Feeders {
     }
 
     /** The task begins a draft. */
-    void whenHeapHasRoom(Runnable task) {
-        awaitingHeap.add(task);
+    void whenHeapHasRoom(Feeder feeder, Runnable task) {
+        awaitingHeap.put(feeder, task);
     }
 
     private void beginDrafts() {
-        long bytes = awaitingHeap.isEmpty()
-                ? 0
-                : offering.stream().mapToLong(Feeder::heapBytes).sum();
-        for (; bytes < MAX_OFFERED_BYTES && !awaitingHeap.isEmpty(); bytes += Draft.LARGEST_BYTES) {
-            awaitingHeap.remove().run();
+        if (awaitingHeap.isEmpty()) {
+            return;
+        }
+        shares.clear();
+        offering.forEach(feeder -> shares.add(feeder.feedName(), feeder.heapBytes()));
+        for (Feeder feeder : List.copyOf(awaitingHeap.keySet())) {
+            if (shares.hasRoomFor(feeder.feedName())) {
+                shares.add(feeder.feedName(), Draft.LARGEST_BYTES);
+                Objects.requireNonNull(awaitingHeap.remove(feeder)).run();
+            }
         }
     }
 
@@ -178,15 +190,19 @@ final class Feeders {
 
     private long beginOffers(long nowNanos) {
         long wakeAt = Long.MAX_VALUE;
-        long bytes = 0;
-        for (Feeder feeder : offering) {
-            bytes += feeder.offeredBytes();
+        if (waiting.isEmpty()) {
+            return wakeAt;
         }
-        for (Iterator<Feeder> each = waiting.iterator(); each.hasNext() && bytes < MAX_OFFERED_BYTES; ) {
+        shares.clear();
+        offering.forEach(feeder -> shares.add(feeder.feedName(), feeder.offeredBytes()));
+        for (Iterator<Feeder> each = waiting.iterator(); each.hasNext(); ) {
             Feeder feeder = each.next();
+            if (!shares.hasRoomFor(feeder.feedName())) {
+                continue;
+            }
             if (feeder.dueAtNanos() <= nowNanos && feeder.begin(nowNanos)) {
                 offering.add(feeder);
-                bytes += feeder.offeredBytes();
+                shares.add(feeder.feedName(), feeder.offeredBytes());
                 each.remove();
             } else if (feeder.isIdle()) {
                 each.remove();

@@ -46,7 +46,7 @@ public final class ProduceApi {
     public static final Refusal BACK_THROUGH_GATEWAY =
             new Refusal(Errors.FENCED_LEADER_EPOCH, "the producer itself must send this again; nothing was stored");
 
-    /** A carrier's answer may take long, and a connection is answered in order. Only a gateway is told this. */
+    /** A carrier's answer may take long, and a connection is answered in order. Only gateways and Cleave's client are told this. */
     public static final Refusal NEEDS_OWN_CONNECTION = new Refusal(
             Errors.PREFERRED_LEADER_NOT_AVAILABLE,
             "send a carrier's batches over another connection; nothing was stored");
@@ -299,7 +299,7 @@ public final class ProduceApi {
             Refusal refusal = Math.abs(acks) > 1
                     ? BAD_ACKS
                     : decisions == null ? Refusal.of(partition) : decisions.refusalOf(partition);
-            if (refusal == null && request.tags().mustNotWaitForCarriers() && broker.isKnownCarrier(partition.hash())) {
+            if (refusal == null && request.tags().mustNotWaitForCarriers() && isCarrier(partition)) {
                 refusal = NEEDS_OWN_CONNECTION;
             }
             if (refusal == null) {
@@ -325,6 +325,12 @@ public final class ProduceApi {
             } else {
                 refuse(place, refusal);
             }
+        }
+
+        /** A relay has only the table to go by. Its clients' batches share a message to the owner, which is answered whole. */
+        private boolean isCarrier(PartitionRef partition) {
+            return broker.isKnownCarrier(partition.hash())
+                    || (isRelayed && tables.get().notesCarrier(partition.topic()));
         }
 
         private @Nullable ProducerTransaction transactionOf(PartitionProduceData data) {

@@ -1,0 +1,184 @@
+package io.cleave.core.sim;
+
+import static io.cleave.core.sim.World.MS;
+import static io.cleave.core.sim.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.node.state.Broker;
+import io.cleave.core.protocol.Carried;
+import io.cleave.core.protocol.Fed;
+import io.cleave.core.protocol.TopicOrder;
+import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.table.Family;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Appended;
+import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.TopicAction;
+import io.cleave.core.topic.TopicStateResult;
+import io.cleave.core.topic.settings.TopicSetting;
+import io.cleave.core.topic.settings.TopicSettings;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A carrier or a feed that waits, with all the memory that it can get, holds up no other on its node. */
+class WaitingFamilyTest {
+    private static final int OFFERS = 250;
+    private static final int SPANS_PER_OFFER = 2048;
+
+    @Test
+    void aCarrierWhoseMemberIsOutOfReachLeavesRoomForAnother() {
+        Scenario.idle(s -> {
+            NodeHost owner = s.cluster.nodes.get(0);
+            NodeHost far = s.cluster.nodes.get(1);
+            List<String> carriers = twoPrefixes(s, owner, UnaryOperator.identity());
+            carriers.forEach(name -> create(s, name, 1, TopicSetting.CARRIER));
+            lose(s, Carried.Errands.class, far);
+            Append large = append(carriers.get(0), memberOn(s, far), 80_000);
+            for (int batch = 0; batch < 80; batch++) {
+                owner.call(broker -> broker.append(Broker.NO_RING, List.of(large), results -> {}));
+            }
+            s.world.runFor(2 * SECOND);
+
+            List<Appended> told = new ArrayList<>();
+            Append small = append(carriers.get(1), memberOn(s, owner), 1);
+            owner.call(broker -> broker.append(Broker.NO_RING, List.of(small), told::addAll));
+            s.world.runFor(SECOND);
+
+            assertThat(told).extracting(Appended::outcome).containsExactly(Outcome.OK);
+            s.world.runFor(4 * SECOND);
+            s.loseNothing();
+        });
+    }
+
+    @Test
+    void aMissingReceiptDoesNotStopTheFeedsOtherMembers() {
+        assertThat(offersTakenBehindMissingReceipt(offer -> 0)).isEqualTo(OFFERS);
+    }
+
+    @Test
+    void aFeedThatMustRememberTooManyMembersWaitsAlone() {
+        assertThat(offersTakenBehindMissingReceipt(offer -> offer * SPANS_PER_OFFER))
+                .isBetween(1L, OFFERS - 1L);
+    }
+
+    @Test
+    void aWideFeedWhoseOffersAreStuckLeavesRoomForAnother() {
+        Scenario.idle(s -> {
+            PartitionRef quiet = declare(s, "family.2", 1);
+            InsistentClient writer = new InsistentClient(s.cluster);
+            for (int member = 1000; member < 1400; member++) {
+                writer.append(append("family." + member, 0, 1), result -> {});
+            }
+            writer.awaitAnswers();
+            s.cluster.fakeLogs().stalledReads = 1;
+            declare(s, "family.1", 256);
+            s.cluster.fakeLogs().stalledReads = 0;
+
+            s.appendAll(s.ownerOf("family.20"), List.of(append("family.20", 0, 1)));
+            s.world.runFor(300 * MS);
+
+            assertThat(endOf(s, quiet)).isEqualTo(1);
+        });
+    }
+
+    /** It demands that another feed of the same owner goes on. The offers' members are so many lives of one topic. */
+    private static long offersTakenBehindMissingReceipt(IntUnaryOperator firstLifeInOffer) {
+        long[] taken = new long[1];
+        Scenario.idle(s -> {
+            NodeHost owner = s.cluster.nodes.get(0);
+            NodeHost far = s.cluster.nodes.get(1);
+            List<String> prefixes = twoPrefixes(s, owner, Family::feedName);
+            PartitionRef busy = declare(s, prefixes.get(0), 1);
+            PartitionRef quiet = declare(s, prefixes.get(1), 1);
+            lose(s, Fed.Receipts.class, far);
+            offer(
+                    s,
+                    busy,
+                    List.of(new Fed.Span(CarriedRecord.refOf(memberOn(s, far)).hash(), 1, 0, 1)));
+            long near = CarriedRecord.refOf(memberOn(s, owner)).hash();
+            IntStream.range(0, OFFERS)
+                    .forEach(n -> offer(
+                            s,
+                            busy,
+                            IntStream.range(0, SPANS_PER_OFFER)
+                                    .mapToObj(
+                                            life -> new Fed.Span(near, firstLifeInOffer.applyAsInt(n) + life, n, n + 1))
+                                    .toList()));
+            taken[0] = endOf(s, busy) - 1;
+
+            String member = prefixes.get(1) + 0;
+            s.appendAll(s.ownerOf(member), List.of(append(member, 0, 1)));
+            s.world.runFor(SECOND);
+            assertThat(endOf(s, quiet)).isEqualTo(1);
+            s.loseNothing();
+        });
+        return taken[0];
+    }
+
+    private static void offer(Scenario s, PartitionRef feed, List<Fed.Span> spans) {
+        FedRecord.Gatherer batch = new FedRecord.Gatherer();
+        batch.addGap(CarriedRecord.refOf(0), 0, 1, 0);
+        var offer = new Fed.Offer(feed.hash(), feed.life(), 0, 0, spans, 1, 0, batch.build());
+        NodeHost owner = s.ownerOf(feed.topic());
+        s.wire.send(new SimulatedNetwork.Packet(owner.address(), owner.address(), new Fed.Offers(1, List.of(offer))));
+        s.world.runFor(20 * MS);
+    }
+
+    private static void lose(Scenario s, Class<?> kind, NodeHost to) {
+        s.wire.drop(packet -> kind.isInstance(packet.message()) && packet.to().equals(to.address()));
+    }
+
+    private static List<String> twoPrefixes(Scenario s, NodeHost owner, UnaryOperator<String> topicOf) {
+        return IntStream.range(100, 1000)
+                .mapToObj(number -> CarriedRecord.CARRIER + number)
+                .filter(prefix -> s.ownerOf(topicOf.apply(prefix)).id() == owner.id())
+                .limit(2)
+                .toList();
+    }
+
+    private static int memberOn(Scenario s, NodeHost node) {
+        return IntStream.range(0, 100)
+                .filter(member -> s.ownerOf(CarriedRecord.refOf(member).topic()).id() == node.id())
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Returns the topic's life. */
+    private static long create(Scenario s, String topic, int partitions, TopicSetting kind) {
+        InsistentClient admin = new InsistentClient(s.cluster);
+        TopicOrder order = TopicOrder.of(TopicAction.CREATE, PartitionRef.named(topic), partitions)
+                .with(new TopicSettings(1, Map.of(kind, 1L)));
+        return s.<Long>awaitAnswer(answer -> admin.order(
+                order,
+                Set.of(Outcome.ALREADY_EXISTS),
+                result -> answer.accept(result.found().life())));
+    }
+
+    private static PartitionRef declare(Scenario s, String prefix, int partitions) {
+        long life = create(s, Family.feedName(prefix), partitions, TopicSetting.FEED);
+        Family family = new Family(prefix, false, life, partitions);
+        s.ask(new OperatorRequest.AddFamily(family, "operator"));
+        s.world.runFor(500 * MS);
+        return family.feedPartition(0);
+    }
+
+    private static Append append(String topic, int member, int records) {
+        ByteBuffer batch = CarriedRecord.batchOf(Collections.nCopies(records, new CarriedRecord(member, 0, 0)));
+        return new Append(PartitionRef.named(topic), true, Append.NO_PRODUCER, 0, -1, records, 0, batch);
+    }
+
+    private static long endOf(Scenario s, PartitionRef feed) {
+        TopicStateResult state = s.awaitAnswer(answer -> new InsistentClient(s.cluster).look(feed, answer));
+        return Objects.requireNonNull(state.view()).end();
+    }
+}
