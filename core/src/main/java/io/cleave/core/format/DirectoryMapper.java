@@ -73,7 +73,9 @@ final class DirectoryMapper {
         } else if (directory instanceof Directory.Uptime uptime) {
             proto.getUptimeBuilder().setAskerLog(uptime.askerLog()).setNanos(uptime.nanos());
         } else if (directory instanceof Directory.Told told) {
-            proto.getToldBuilder().setId(told.id());
+            proto.setTold(NoticeMapper.toProto(told));
+        } else if (directory instanceof Directory.LogNote sent) {
+            proto.setLogNote(NoticeMapper.toProto(sent.note()));
         } else if (directory instanceof Directory.Heard heard) {
             proto.getHeardBuilder().setId(heard.id()).setNode(heard.node()).setLiveNodes(heard.liveNodes());
         } else if (directory instanceof Directory.PassedHeartbeat passed) {
@@ -88,7 +90,10 @@ final class DirectoryMapper {
                     .setGroup(passed.group())
                     .setMember(passed.member());
         } else if (directory instanceof Directory.WillYouRoute question) {
-            proto.getWillYouRouteBuilder().setId(question.id()).setClient(question.client());
+            proto.getWillYouRouteBuilder()
+                    .setId(question.id())
+                    .setClient(question.client())
+                    .setMustReachPlusOne(question.mustReach() + 1);
         } else if (directory instanceof Directory.RoutingAnswer answer) {
             proto.getRoutingAnswerBuilder().setId(answer.id()).setRoutes(answer.routes());
         } else if (directory instanceof Directory.PassedFetch passed) {
@@ -153,7 +158,8 @@ final class DirectoryMapper {
             case UPTIME ->
                 new Directory.Uptime(
                         proto.getUptime().getAskerLog(), proto.getUptime().getNanos());
-            case TOLD -> new Directory.Told(proto.getTold().getId());
+            case TOLD -> NoticeMapper.fromProto(proto.getTold());
+            case LOG_NOTE -> new Directory.LogNote(NoticeMapper.fromProto(proto.getLogNote()));
             case HEARD ->
                 new Directory.Heard(
                         proto.getHeard().getId(),
@@ -167,7 +173,9 @@ final class DirectoryMapper {
                         proto.getPassedHeartbeat().getGeneration());
             case WILL_YOU_ROUTE ->
                 new Directory.WillYouRoute(
-                        proto.getWillYouRoute().getId(), proto.getWillYouRoute().getClient());
+                        proto.getWillYouRoute().getId(),
+                        proto.getWillYouRoute().getClient(),
+                        proto.getWillYouRoute().getMustReachPlusOne() - 1);
             case ROUTING_ANSWER ->
                 new Directory.RoutingAnswer(
                         proto.getRoutingAnswer().getId(),

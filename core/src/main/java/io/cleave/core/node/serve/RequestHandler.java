@@ -13,7 +13,6 @@ import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.FeedBatch;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.Topic;
-import io.cleave.core.topic.TopicRetention;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.TopicTransactions;
 import java.time.Duration;
@@ -256,6 +255,9 @@ public final class RequestHandler {
                 && state.log.formatLevel() >= FormatLevel.SIXTH) {
             return Appended.without(Outcome.TOO_FAR_AHEAD);
         }
+        if (topic.mayRepeatWhatACrowdPushedOut(append, nowMillis)) {
+            return Appended.UNPROVABLE_RETRY;
+        }
         if (instead == null && topic.wouldGainProducer(append) && !memory.admitsNewcomerTo(topic)) {
             instead = Appended.without(Outcome.TOO_MANY_PRODUCERS);
         }
@@ -298,7 +300,7 @@ public final class RequestHandler {
                 state.log,
                 nowMillis);
         store.keeping.appended(topic.settings(), append.batch().remaining());
-        TopicRetention.countSize(topic);
+
         local.meter.appended(append);
         store.changed(topic);
         return new Appended(

@@ -5,9 +5,11 @@ import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.topic.BackwardMeasure;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.PartitionPage;
 import io.cleave.core.topic.RecordDeletion;
+import io.cleave.core.topic.SizeSearch;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicRetention;
 import io.cleave.core.topic.TopicStateResult;
@@ -25,11 +27,19 @@ public final class TopicTrimmer {
 
     private static final int TOPICS_PER_PAGE = 2048;
 
+    /** An ordinary topic's new start frees no space, so on full disks an owner spends only one such share on those. */
+    private static final int SHARES_OF_RESERVE = 32;
+
+    /** The writes of one moment share a sync, which can waste a block. */
+    private static final int SYNC_BYTES = 4096;
+
     private final OwnerState state;
     private final RequestHandler handler;
     private final TopicStore store;
     private final Clock clock;
     private final TopicOrdering ordering;
+    private long bytesOnFullDisks;
+    private long wroteAtNanos;
 
     public TopicTrimmer(
             OwnerState state, RequestHandler handler, TopicStore store, TopicOrdering ordering, Clock clock) {
@@ -78,23 +88,41 @@ public final class TopicTrimmer {
         return new PartitionPage(found, through);
     }
 
-    /** For a topic that is served here. On full disks it writes only a kept topic's new start, since nothing else frees space. */
+    /** For a topic that is served here. On full disks it writes only new starts. */
     public void applyRetention(Topic topic, long nowNanos, long wallMillis) {
         long start = topic.start();
-        if (mayTrim(topic)) {
+        bytesOnFullDisks = state.log.isOutOfSpace() ? bytesOnFullDisks : 0;
+        boolean mayWrite = mayTrim(topic) || bytesOnFullDisks < store.reserveBytes() / SHARES_OF_RESERVE;
+        if (mayWrite) {
             state.unfed.enrol(topic);
         }
-        if (mayTrim(topic)
+        if (mayWrite
                 && (!store.keeping.retentionMayHaveChanged()
                         || topic.settings().values().containsKey(TopicSetting.RETENTION_MS))
                 && TopicRetention.apply(topic, state.table().retention().ageMs(), nowNanos, wallMillis)
                 && (!state.log.isOutOfSpace() || topic.start() > start)) {
+            long loggedBefore = store.bytesLogged();
             store.amend(topic);
+            if (!mayTrim(topic)) {
+                bytesOnFullDisks += store.bytesLogged() - loggedBefore + (nowNanos == wroteAtNanos ? 0 : SYNC_BYTES);
+                wroteAtNanos = nowNanos;
+            }
         }
         state.unfed.letGoIfUnfed(topic);
     }
 
-    private boolean mayTrim(Topic topic) {
+    /** For a topic that is served here. */
+    public void applySize(Topic topic, SizeSearch search, BackwardMeasure.Result found) {
+        if (mayTrim(topic) && !store.awaitsPartitionZero(topic)) {
+            state.unfed.enrol(topic);
+            if (search.apply(found)) {
+                store.amend(topic);
+            }
+            state.unfed.letGoIfUnfed(topic);
+        }
+    }
+
+    public boolean mayTrim(Topic topic) {
         return !state.log.isOutOfSpace() || topic.archive() != null;
     }
 
@@ -107,10 +135,15 @@ public final class TopicTrimmer {
         }
         state.unfed.enrol(topic);
         long offset = deletion.beforeOffset();
-        if (offset == RecordDeletion.UNDO ? TopicRetention.undelete(topic) : topic.deleteBefore(offset)) {
+        if (offset == RecordDeletion.UNDO ? undelete(topic) : topic.deleteBefore(offset)) {
             state.unfed.letGoIfUnfed(topic);
             store.amend(topic);
         }
         return new TopicStateResult(Outcome.OK, topic.view());
+    }
+
+    /** A feed can't take records that lie before those it has, and would lack them without a notice. */
+    private boolean undelete(Topic topic) {
+        return topic.start() > 0 && !state.unfed.mayHavePassedOver(topic) && TopicRetention.undelete(topic);
     }
 }
