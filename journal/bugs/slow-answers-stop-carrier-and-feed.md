@@ -10,4 +10,7 @@ Status: fixed.
 
 **Fix.** A late answer now lengthens the patience with that owner, up to fourfold each time and up to a minute. Doubling it at every timeout was rejected, since recovery from a lost message would then slow down too.
 
-**Tests.** `FeedScenariosTest.slowAnswersOnlyDelayTheFeed`.
+A review found a second fixed half second. A feed's owner refuses an offer that rests on older knowledge than that, so a slow node never got its records into a partition that a fast one kept busy.
+`FeedMemory` now remembers for longer once the same offer has been too old twice.
+
+**Tests.** `FeedScenariosTest.slowAnswersOnlyDelayTheFeed` and `aSlowOwnersRecordsReachAFeedThatAFastOneKeepsBusy`.

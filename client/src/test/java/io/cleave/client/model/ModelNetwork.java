@@ -22,10 +22,10 @@ public final class ModelNetwork {
 
     public static final int TO_RELAYS = 2 * ModelCluster.NODES;
 
-    /** From here on there are four more links to each node, for carriers. */
+    /** From here on there are five more links to each node, for carriers. */
     public static final int LANES = 3 * ModelCluster.NODES;
 
-    private static final int LINKS = LANES + 4 * ModelCluster.NODES;
+    private static final int LINKS = LANES + 5 * ModelCluster.NODES;
 
     private record Asked(int node, ApiMessage request, Transport.Reply reply) {}
 
