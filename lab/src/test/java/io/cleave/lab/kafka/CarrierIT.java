@@ -3,15 +3,23 @@ package io.cleave.lab.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cleave.client.Attempt;
+import io.cleave.client.CleaveClient;
+import io.cleave.client.ClientListener;
+import io.cleave.client.ClientOptions;
+import io.cleave.client.NewRecord;
 import io.cleave.lab.Needs;
 import io.cleave.lab.cluster.ServerProcess;
 import io.cleave.lab.os.Programs;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -101,6 +109,30 @@ class CarrierIT {
                 lines);
 
         assertEachMemberCountsTo("kcat.", 3);
+    }
+
+    @Test
+    void soDoThoseOfCleavesClientThoughTheyAreSentBackFromItsSharedConnection() throws Exception {
+        createCarrier("own.");
+        Set<Attempt.Result> results = ConcurrentHashMap.newKeySet();
+        ClientOptions options = ClientOptions.DEFAULTS.withListener(new ClientListener() {
+            @Override
+            public void attemptEnded(String topic, byte[] value, Attempt attempt, long offset) {
+                results.add(attempt.result());
+            }
+        });
+        try (CleaveClient client = CleaveClient.connect(stock.cluster().kafkaAddresses(), options)) {
+            for (int round = 0; round < 3; round++) {
+                NewRecord record = NewRecord.of(Integer.toString(round).getBytes(StandardCharsets.UTF_8));
+                List<CompletableFuture<Long>> offsets = membersOf("own.").stream()
+                        .map(member -> client.append("own.", record.withKey(member.getBytes(StandardCharsets.UTF_8))))
+                        .toList();
+                offsets.forEach(CompletableFuture::join);
+            }
+        }
+
+        assertThat(results).contains(Attempt.Result.REFUSED);
+        assertEachMemberCountsTo("own.", 3);
     }
 
     @Test
