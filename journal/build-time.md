@@ -98,3 +98,7 @@ Beside other builds and clusters, at load averages of 100 to 165, two whole buil
 
 At af9bb1b the whole of `.ci/run` took 24.6 minutes: `core` 5.0, `server` 3.6 and the lab 13.4. The first two ended on single classes. `SelfManagementTest` played its 150 seeds on one thread, in 250 s,
 and `InterruptedProceduresTest` its five procedures in turn, in 168 s. Both now run those at once, with the same seeds and steps. `server` runs twelve classes at a time, and `core` uses the parallel collector.
+`core` then took 4.1 minutes and `server` 2.5. The lab's tests use every core, so six cores of other work made each about a fifth slower.
+
+`SecondSiteIT` failed once at a load average of 290, when a starved node was evicted in the middle of a creation. It plays no fault, so it and `MigrationIT` evict nobody.
+`BookKeeperIT` failed once because a stock bookie ended itself with an `ArrayIndexOutOfBoundsException` in its own `WriteCache`. Every promise held. By the trace it is BookKeeper's own race between an add and a flush. It wasn't reproduced, and can recur.

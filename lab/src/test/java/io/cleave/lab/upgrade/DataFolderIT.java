@@ -93,8 +93,10 @@ class DataFolderIT {
                 expected.replaceAll((topic, shown) -> shown.replace("[first]", "[first, second]"));
                 expected.replace(ambiguous, limit.equals("-1") ? "-1 [second]" : "0 []");
                 // A true limit of 0 takes the new record only at the owner's next look.
-                await().atMost(Duration.ofMinutes(1))
-                        .untilAsserted(() -> assertThat(settings.shown()).containsExactlyEntriesOf(expected));
+                if (limit.equals("0") && expected.containsKey(ambiguous)) {
+await().atMost(Duration.ofMinutes(1)).until(() -> settings.shown().getOrDefault(ambiguous, "0 []").equals("0 []"));
+}
+assertThat(settings.shown()).containsExactlyEntriesOf(expected);
             }
         }
     }
