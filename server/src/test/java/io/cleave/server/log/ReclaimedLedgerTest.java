@@ -135,6 +135,31 @@ class ReclaimedLedgerTest {
         }
     }
 
+    @Test
+    void oneReplacedDiskHidesNoExpiryButTwoMayHaveTakenTheLedger(@TempDir Path folder) throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = cluster.write(0).save(10);
+            cluster.newLogs().close(log.id).join();
+            for (int node = 0; node < 3; node++) {
+                cluster.bookie(node).bookie().delete(cluster.lastLedger(log).id());
+            }
+            long restoredAt = cluster.members.beginEpoch().table().version();
+            cluster.restartEmpty(0);
+            checkFails(read(cluster, log, restoredAt), ReclaimedEntryException.class);
+
+            ChainStore restored = cluster.chainsRestoredAt(restoredAt);
+            restored.read(log.id).join();
+            ReclaimedFronts fronts = new ReclaimedFronts(
+                    restored, cluster.members::table, new WithoutFront(10, new LostEntryException(log.id, 0)));
+            cluster.members.acceptLoss(0);
+            assertThat(fronts.firstLeft(log.id)).isCompletedWithValue(10L);
+
+            cluster.restartEmpty(1);
+            cluster.members.acceptLoss(1);
+            assertThat(fronts.firstLeft(log.id)).isCompletedWithValue(0L);
+        }
+    }
+
     private record WithoutFront(long entries, Exception failure) implements LogReader {
         @Override
         public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {

@@ -326,11 +326,11 @@ public final class EntryReader {
                 .isPresent();
     }
 
-    /** A replaced disk may still come back. */
+    /** Replaced disks may still come back, but a single one held nothing that no other had. */
     private boolean seemsReclaimed(Read read, Source source) {
         return chains.isRestored(source.ledgerId())
                 && ledgerThatAllLack(read, source)
-                        .filter(ledger -> ledger.copies().stream().noneMatch(copy -> copy.isReplaced(bookies.table())))
+                        .filter(ledger -> !ledger.hasLostItsDisks(bookies.table()))
                         .isPresent();
     }
 
