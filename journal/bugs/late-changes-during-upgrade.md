@@ -13,10 +13,10 @@ and that after a failover at level 1 a static member's repeated join brought it 
 
 **Fix.** A planned move between new nodes passes the records on, in a field of the hand-over that isn't stored.
 
-While an old node is live, new nodes refuse deletions of records and topics, and edits of settings (`UpgradeHold`). They do the same for an old gateway. An old node makes a change only once every node has answered its news,
+While an old node is live, new nodes refuse deletions of records and topics, and edits of settings (`UpgradeHold`). They also delete no records for an old gateway. An old node makes a change only once every node has answered its news,
 so new nodes leave news of edits and of topics' deletions unanswered. When the mix ends, older connections can change no topic. At level 1 an heir also doubts a static member's join over an older connection.
 
-**Cost.** Those changes wait for the end of the upgrade. At an old node, a change that finds its topic missing times out too.
+**Cost.** Those changes wait for the end of the upgrade, and so do the clients of `lab/upgrade.sh` that make them. At an old node, a change that finds its topic missing times out too.
 
 **Why the rest is open.** An old node's news of a deletion of records is a hash, like that of a creation, so holding one would hold both. It tells nobody of a commit before it stores it. So an old owner can't be held for these,
 and it doesn't know what a new owner saw before it. It does refuse a direct connection from before a move. Closing the gap for gateways means running the old design's broadcast on every new node.

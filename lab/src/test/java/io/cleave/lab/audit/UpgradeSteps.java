@@ -43,8 +43,15 @@ final class UpgradeSteps {
         random = new Random(seed);
     }
 
+    /** A mix with the first level's build refuses deletions and edits, so their clients must be served before it and after. */
+    void rollTo(Build build) throws InterruptedException {
+        boolean refusesSome = cluster.admin().format().level() == FormatLevel.FIRST;
+        clients.holdDuring(refusesSome ? "(deleter|admin|parted|edited)\\d" : "", () -> restartInTurn(build));
+        awaitEveryClient();
+    }
+
     /** One process at a time, in any order. Some are killed, so that the builds also replay each other's logs. */
-    void rollTo(Build build) {
+    private void restartInTurn(Build build) {
         List<Runnable> restarts = new ArrayList<>();
         List<ServerProcess> processes = new ArrayList<>(cluster.processes());
         Collections.shuffle(processes, random);

@@ -176,7 +176,7 @@ public final class Sender {
 
         @Override
         public @Nullable String upgradeHold() {
-            return isThroughOldGateway ? UpgradeHold.OLD_GATEWAY : all.hold.reason();
+            return isThroughOldGateway && api == Api.DELETE_RECORDS ? UpgradeHold.OLD_GATEWAY : all.hold.reason();
         }
 
         @Override

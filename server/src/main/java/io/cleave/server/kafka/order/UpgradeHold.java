@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * has been repeated. While they are mixed, the changes that can take records away are therefore refused. Thread-safe.
  */
 final class UpgradeHold {
-    static final String OLD_GATEWAY = refusal("this client's gateway");
+    /** Such a gateway passes on no deletion of records for a missing topic, so that repeat isn't noted. */
+    static final String OLD_GATEWAY = "no records are deleted through a gateway that still runs commit 5ad369d";
 
     private @Nullable String reason;
     private boolean listsOldNodes;
@@ -34,7 +35,7 @@ final class UpgradeHold {
         String now = old.stream()
                 .filter(Member::live)
                 .findFirst()
-                .map(member -> refusal("node " + member.id()))
+                .map(member -> refusal(member.id()))
                 .orElse(null);
         boolean ends = (reason != null && now == null) || (listsOldNodes && old.isEmpty());
         reason = now;
@@ -55,8 +56,8 @@ final class UpgradeHold {
                 && attempt.sentAfterNanos() <= endedAtNanos.getAsLong();
     }
 
-    private static String refusal(String old) {
-        return ("nothing is deleted and no setting is changed while %s still runs commit 5ad369d, because a request that"
+    private static String refusal(int old) {
+        return ("nothing is deleted and no setting is changed while node %d still runs commit 5ad369d, because a request that"
                         + " was held up could act twice. Finish the upgrade, and ask again")
                 .formatted(old);
     }

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -126,11 +127,12 @@ class SenderTest {
     }
 
     @Test
-    void soDoesAGatewayOfTheFirstRelease() {
+    void aGatewayOfTheFirstReleaseDeletesNoRecords() {
         Link link = new Link(node, "cleave").actingFor(7, 1);
-        assertThat(link.holdOn(EDIT)).contains("gateway still runs");
-        link.greet(tag(Tags.CLIENT_GATEWAY, 8, 9));
+        assertThat(link.holdOn(new DeleteRecordsRequestData())).contains("gateway");
         assertThat(link.holdOn(EDIT)).isNull();
+        link.greet(tag(Tags.CLIENT_GATEWAY, 8, 9));
+        assertThat(link.holdOn(new DeleteRecordsRequestData())).isNull();
     }
 
     @Test
