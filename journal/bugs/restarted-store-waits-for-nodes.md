@@ -18,3 +18,10 @@ only while most nodes are away.
 **What was run.** Only that test.
 
 **How it was settled.** It is now [a stated limit](../../docs/concepts/guarantees.md#the-limits-of-the-fault-model). It is the loud price of surviving an old store. The test now asserts the wait and whom it names.
+
+**Elections were mended later.** Each member now says since which epoch it has kept running and has only added to its history (`Continuity`). A process that has lacked witnesses for 2 s asks the members.
+If a majority is unbroken since some epoch, the nodes' checks from then on still count. Every commit was on one of that majority, so none can be missing.
+
+The first guess was that having kept running is enough. It isn't: a running member may follow a leader that two old disks, or an operator's consent, have elected, and it then drops commits.
+So a member's count begins again unless its new leader was seen to have all of its transactions. That errs towards the old wait, as do members of earlier versions.
+It costs a waiting process one question to each member every 10 s. `MereElectionTest` plays it with real members, and `ContinuityTest` has the rules. The simulator has no elections, so it doesn't run this.

@@ -64,13 +64,19 @@ public record MemberStatus(
      * @param members its {@code store.members}
      * @param processId random at every start
      * @param successors that it has heard of. It has no connection left to the processes that they replaced
+     * @param unbrokenSince the epoch since which it has kept running, and has only ever added to its history; or 0
      */
     public record Identity(
-            String storeId, boolean recorded, List<Address> members, long processId, List<Successor> successors) {
+            String storeId,
+            boolean recorded,
+            List<Address> members,
+            long processId,
+            List<Successor> successors,
+            long unbrokenSince) {
         public static final Identity UNKNOWN = new Identity("", false, List.of(), 0);
 
         public Identity(String storeId, boolean recorded, List<Address> members, long processId) {
-            this(storeId, recorded, members, processId, List.of());
+            this(storeId, recorded, members, processId, List.of(), 0);
         }
     }
 

@@ -101,6 +101,7 @@ public final class StoreFormats {
                 .addAllMembers(map(identity.members(), RingMapper::toProto))
                 .setProcessId(identity.processId())
                 .addAllSuccessors(map(identity.successors(), StoreFormats::toProto))
+                .setUnbrokenSince(identity.unbrokenSince())
                 .build();
     }
 
@@ -110,7 +111,8 @@ public final class StoreFormats {
                 proto.getRecorded(),
                 map(proto.getMembersList(), RingMapper::fromProto),
                 proto.getProcessId(),
-                map(proto.getSuccessorsList(), StoreFormats::fromProto));
+                map(proto.getSuccessorsList(), StoreFormats::fromProto),
+                proto.getUnbrokenSince());
     }
 
     private static StoreProto.MemberRecord toProto(MemberRecord record) {

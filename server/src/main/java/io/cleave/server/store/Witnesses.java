@@ -4,6 +4,7 @@ import io.cleave.core.rollback.WitnessQuorum.Witness;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongUnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.zookeeper.Op;
@@ -16,7 +17,7 @@ import org.apache.zookeeper.data.Stat;
  * itself, because after a full restart that is the only address that everybody knows.
  *
  * <p>A snapshot holds the witnesses of its own time, so each is named for a run. The store begins a new epoch whenever
- * it starts or elects a leader, and that is its run, numbered by the zxid at which it begins. Every method blocks.
+ * it starts or elects a leader, and that is its run, numbered by the zxid at which it begins. Those of earlier runs count too if only elections lie between. Every method blocks.
  */
 public final class Witnesses {
     private static final Pattern NAME = Pattern.compile("(\\d+)-(\\d+)(-new)?");
@@ -24,6 +25,7 @@ public final class Witnesses {
     private final StoreSession session;
     private final String folder;
     private final long run;
+    private long firstRunThatCounts;
 
     private record Entry(String name, long run, Witness witness) {}
 
@@ -31,6 +33,7 @@ public final class Witnesses {
         this.session = session;
         this.folder = folder;
         run = touched.getMzxid() >>> Integer.SIZE << Integer.SIZE;
+        firstRunThatCounts = run;
     }
 
     /** To be called once for each connection, before it is checked. */
@@ -70,10 +73,16 @@ public final class Witnesses {
         }
     }
 
+    /** @param unbrokenSince takes the store's epoch, and gives the earliest since which it is known to have lost nothing */
+    public void countEarlierRuns(LongUnaryOperator unbrokenSince) {
+        firstRunThatCounts =
+                Math.min(firstRunThatCounts, unbrokenSince.applyAsLong(run >>> Integer.SIZE) << Integer.SIZE);
+    }
+
     /** The watcher hears of the next change. */
     public List<Witness> list(Watcher watcher) {
         return entries(session.call(client -> client.getChildren(folder, watcher))).stream()
-                .filter(entry -> entry.run() >= run)
+                .filter(entry -> entry.run() >= firstRunThatCounts)
                 .map(Entry::witness)
                 .toList();
     }

@@ -88,6 +88,11 @@ final class ElectionGuard {
 
     void nowServing() {
         servedSinceLastElection = true;
+        try {
+            identity.continuity.servesIn(peer.getCurrentEpoch());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /**
@@ -111,6 +116,7 @@ final class ElectionGuard {
         if (!succession.isSharedBy(status) && status.identity().recorded() && !succession.isSharedBy(leader)) {
             throw new IOException("member " + leader + " hasn't heard that a member has been replaced");
         }
+        identity.continuity.follows(status);
         identity.join(winnersStore);
     }
 
@@ -150,6 +156,7 @@ final class ElectionGuard {
     }
 
     private @Nullable Vote electWarily(Election stock) throws InterruptedException, IOException {
+        identity.continuity.end();
         long explainAt = System.nanoTime() + EXPLAIN_EVERY.toNanos() / 2;
         while (peer.isRunning()) {
             StartupPoll all = succession.poll();
@@ -294,6 +301,7 @@ final class ElectionGuard {
 
     private void expect(MemberStatus winner) throws IOException {
         winnersStore = winner.identity().storeId();
+        identity.continuity.elected(winner, peer.ownStatus());
         if (winner.id() == peer.getMyId()) {
             identity.join(winnersStore);
         } else if (winner.trust() == MemberStatus.Trust.CAUGHT_UP && winner.promisedEpoch() < peer.getAcceptedEpoch()) {

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Which store a running member belongs to. Safe for any thread. */
 final class MemberIdentity {
+    final Continuity continuity = new Continuity();
+
     private final Ensemble ensemble;
     private final RecordFile file;
     private final long processId = new SecureRandom().nextLong();
@@ -74,10 +76,11 @@ final class MemberIdentity {
     MemberStatus.Identity describe(boolean hasData, String clusterId) {
         MemberRecord record = recorded;
         if (hasData && record != null) {
-            return new MemberStatus.Identity(record.storeId(), true, ensemble.members(), processId, successors);
+            return new MemberStatus.Identity(
+                    record.storeId(), true, ensemble.members(), processId, successors, continuity.sinceEpoch());
         }
         return new MemberStatus.Identity(
-                hasData ? replacementId(clusterId) : foundingId, false, ensemble.members(), processId, successors);
+                hasData ? replacementId(clusterId) : foundingId, false, ensemble.members(), processId, successors, 0);
     }
 
     /** For data without a record. If all members lack one, they arrive at the same id whichever of them leads. */

@@ -15,6 +15,7 @@ import io.cleave.server.store.StoreRecord;
 import io.cleave.server.store.StoreSession;
 import io.cleave.server.store.TableReader;
 import io.cleave.server.store.Witnesses;
+import io.cleave.server.store.member.Continuity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -125,6 +126,11 @@ final class StoreCheck {
                         accepted().epochBeganAt(), table.version() == accepted().copiedAt())
                 .shortfall(table, Objects.requireNonNull(witnesses).list(onWitness))
                 .map(Refusals::tooFewWitnesses);
+    }
+
+    /** After a mere election, the nodes' earlier checks still hold. */
+    void askMembersToVouch() {
+        Objects.requireNonNull(witnesses).countEarlierRuns(epoch -> Continuity.unbrokenSince(epoch, config));
     }
 
     /** The process's own may count on fewer nodes, be it older, or of a history that the store has lost. */

@@ -40,6 +40,9 @@ public final class StoreVerifier implements AutoCloseable {
     private static final Duration AFTER_STORE_ERROR = Duration.ofMillis(20);
     private static final Duration EXPLAIN_EVERY = Duration.ofSeconds(10);
 
+    /** The nodes have usually checked by then, and all of them asking would crowd a port that the members need. */
+    private static final Duration ASK_MEMBERS_AFTER = Duration.ofSeconds(2);
+
     private static final long NO_CONNECTION = -1;
 
     /** Every node counts the witnesses while they arrive, so in a large cluster each must do that seldom. */
@@ -75,6 +78,7 @@ public final class StoreVerifier implements AutoCloseable {
     private boolean isDismissed;
     private final IntervalLimiter explanations = new IntervalLimiter(EXPLAIN_EVERY);
     private long connectedAtNanos = System.nanoTime();
+    private long askMembersAtNanos;
 
     /**
      * @param knowsLedger asks the store, without waiting for it to be trusted
@@ -302,6 +306,7 @@ public final class StoreVerifier implements AutoCloseable {
             checkedConnection = connection;
             confirmed = false;
             connectedAtNanos = System.nanoTime();
+            askMembersAtNanos = connectedAtNanos + ASK_MEMBERS_AFTER.toNanos();
         }
         return check;
     }
@@ -316,6 +321,10 @@ public final class StoreVerifier implements AutoCloseable {
 
     private void countWitnesses(long round, StoreCheck current) throws InterruptedException {
         Table known = table;
+        if (!confirmed && System.nanoTime() - askMembersAtNanos > 0) {
+            current.askMembersToVouch();
+            askMembersAtNanos = System.nanoTime() + EXPLAIN_EVERY.toNanos();
+        }
         Optional<String> shortfall = confirmed
                 ? Optional.empty()
                 : known.version() == 0 ? Optional.of("it has no table yet") : current.shortfall(known, onWitness);
