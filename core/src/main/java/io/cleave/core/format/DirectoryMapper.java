@@ -90,7 +90,10 @@ final class DirectoryMapper {
                     .setGroup(passed.group())
                     .setMember(passed.member());
         } else if (directory instanceof Directory.WillYouRoute question) {
-            proto.getWillYouRouteBuilder().setId(question.id()).setClient(question.client());
+            proto.getWillYouRouteBuilder()
+                    .setId(question.id())
+                    .setClient(question.client())
+                    .setMustReachPlusOne(question.mustReach() + 1);
         } else if (directory instanceof Directory.RoutingAnswer answer) {
             proto.getRoutingAnswerBuilder().setId(answer.id()).setRoutes(answer.routes());
         } else if (directory instanceof Directory.PassedFetch passed) {
@@ -170,7 +173,9 @@ final class DirectoryMapper {
                         proto.getPassedHeartbeat().getGeneration());
             case WILL_YOU_ROUTE ->
                 new Directory.WillYouRoute(
-                        proto.getWillYouRoute().getId(), proto.getWillYouRoute().getClient());
+                        proto.getWillYouRoute().getId(),
+                        proto.getWillYouRoute().getClient(),
+                        proto.getWillYouRoute().getMustReachPlusOne() - 1);
             case ROUTING_ANSWER ->
                 new Directory.RoutingAnswer(
                         proto.getRoutingAnswer().getId(),
@@ -376,6 +381,7 @@ final class DirectoryMapper {
             case FEED_LAGS -> DirectoryProto.Outcome.OUTCOME_FEED_LAGS;
             case NO_MEMBER -> DirectoryProto.Outcome.OUTCOME_NO_MEMBER;
             case KEY_MISSING -> DirectoryProto.Outcome.OUTCOME_KEY_MISSING;
+            case TOO_FAR_AHEAD -> DirectoryProto.Outcome.OUTCOME_TOO_FAR_AHEAD;
             case TOO_LARGE -> DirectoryProto.Outcome.OUTCOME_TOO_LARGE;
             case TOPIC_QUOTA_EXCEEDED -> DirectoryProto.Outcome.OUTCOME_TOPIC_QUOTA_EXCEEDED;
             case LATE -> DirectoryProto.Outcome.OUTCOME_LATE;
@@ -408,6 +414,7 @@ final class DirectoryMapper {
             case OUTCOME_FEED_LAGS -> Outcome.FEED_LAGS;
             case OUTCOME_NO_MEMBER -> Outcome.NO_MEMBER;
             case OUTCOME_KEY_MISSING -> Outcome.KEY_MISSING;
+            case OUTCOME_TOO_FAR_AHEAD -> Outcome.TOO_FAR_AHEAD;
             case OUTCOME_TOO_LARGE -> Outcome.TOO_LARGE;
             case OUTCOME_TOPIC_QUOTA_EXCEEDED -> Outcome.TOPIC_QUOTA_EXCEEDED;
             case OUTCOME_LATE -> Outcome.LATE;

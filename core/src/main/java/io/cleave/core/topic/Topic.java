@@ -284,9 +284,11 @@ public final class Topic implements RingItem {
         return end > deletedBefore;
     }
 
-    /** About how many bytes it keeps from expiry. */
+    /** About how many bytes it keeps from expiry, with the deleted records that its archive still lists. */
     public long keptBytes() {
-        return archive == null ? 0 : archive.bytes() + archive.tailBytesFrom(heldFrom(), end, bytesAppended);
+        return archive == null
+                ? 0
+                : archive.bytes() + (archive.hasLapsed() ? 0 : archive.tailBytesFrom(heldFrom(), end, bytesAppended));
     }
 
     IndexedView indexedView(long start) {
@@ -440,6 +442,7 @@ public final class Topic implements RingItem {
         index.add(end, position);
         end += record.records();
         bytesAppended += batchBytes;
+        TopicRetention.countSize(this);
         maxTimestamp = record.maxTimestamp();
         if (record.producer() != Append.NO_PRODUCER) {
             TopicProducers.writerOf(this, record).wrote(record, wallMillis / 1000);
@@ -453,6 +456,10 @@ public final class Topic implements RingItem {
         IndexEdge edge = transactions == null || index.hasFullNode() ? index : transactions.abortEdge();
         Invariant.check(edge.hasFullNode(), "an index node was written before it was full");
         edge.fold(position);
+    }
+
+    public boolean mayRepeatWhatACrowdPushedOut(Append append, long wallMillis) {
+        return TopicProducers.mayRepeatWhatACrowdPushedOut(this, append, wallMillis);
     }
 
     /** Says whether it forgot any. The topic must then be written whole, so that a replay forgets the same ones. */

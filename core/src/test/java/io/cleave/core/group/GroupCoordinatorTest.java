@@ -66,6 +66,22 @@ class GroupCoordinatorTest {
     }
 
     @Test
+    void aDescriptionKeepsItsSubscriptionsThroughMoves_alsoAStaticMembersAfterItsRestart() {
+        joinAlone("static");
+        for (int restarts = 0; restarts < 2; restarts++) {
+            move();
+            assertThat(ask(new GroupRequest.Describe(ID)).members())
+                    .singleElement()
+                    .satisfies(
+                            member -> assertThat(member.subscription().array()).containsExactly(1));
+            join(new Sender("", "static", -1), "range");
+        }
+
+        pass(SESSION.multipliedBy(2));
+        assertThat(coordinator.group().shown().heapBytes()).isZero();
+    }
+
+    @Test
     void aStartingPointIsShownAsAnOffsetAndReplacesNone() {
         Sender member = joinAlone("");
         commit(member, READ, 5);
@@ -77,6 +93,19 @@ class GroupCoordinatorTest {
 
         assertThat(offsets())
                 .isEqualTo(Map.of(READ, new CommittedOffset(5, -1, ""), UNREAD, new CommittedOffset(7, -1, "")));
+    }
+
+    @Test
+    void aWithdrawalTakesOnlyAStartingPoint() {
+        Sender member = joinAlone("");
+        commit(member, READ, 5);
+        beginAt(member, UNREAD, 7);
+
+        beginAt(member, READ, Beginnings.WITHDRAWN);
+        beginAt(member, UNREAD, Beginnings.WITHDRAWN);
+        move();
+
+        assertThat(offsets()).isEqualTo(Map.of(READ, new CommittedOffset(5, -1, "")));
     }
 
     @Test

@@ -49,7 +49,8 @@ final class OpenFetch {
         startedAtNanos = nowNanos;
         incremental = asked.sessionEpoch() > 0;
         quietEnds = QuietEnds.of(request, asked);
-        maxBytes = Math.max(0, Math.min(asked.maxBytes(), maxResponseBytes));
+        int bearableBytes = Math.min(maxResponseBytes, request.memory().responseBytesPerSecond());
+        maxBytes = Math.max(0, Math.min(asked.maxBytes(), bearableBytes));
         minBytes = Math.max(1, Math.min(asked.minBytes(), maxBytes));
         int waitMillis = FetchMessages.waitMillis(asked);
         deadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(waitMillis);
@@ -149,6 +150,7 @@ final class OpenFetch {
                     && request.version() < FIRST_WITH_STORAGE_ERROR) {
                 result.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
             }
+            LeadingBatches.keepWithin(result, maxBytes);
             cursor.isServed = true;
             cursor.servedAtNanos = startedAtNanos;
             others.remove(cursor);

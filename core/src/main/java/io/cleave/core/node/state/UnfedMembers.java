@@ -1,6 +1,5 @@
 package io.cleave.core.node.state;
 
-import io.cleave.core.archive.Archive;
 import io.cleave.core.lifecycle.Losses;
 import io.cleave.core.table.Family;
 import io.cleave.core.table.Table;
@@ -113,14 +112,6 @@ public final class UnfedMembers {
         }
     }
 
-    /** Whether its feed lacks records that are in its archive, or that are older than the feed. */
-    public boolean awaitsOldRecords(Topic topic) {
-        Feed feed = feedOf(topic);
-        FedOffset fed = feed == null || feed.queueOf(topic).feedIsMissing() ? null : enrolled(topic, feed);
-        Archive archive = topic.archive();
-        return fed != null && fed.fedTo() < Math.max(fed.owedFrom(), archive == null ? 0 : archive.archivedTo());
-    }
-
     /** For a topic that has been {@linkplain #lookAt looked at}: whether its deletion must wait. */
     public boolean owes(Topic topic) {
         Feed feed = feedOf(topic);
@@ -129,6 +120,14 @@ public final class UnfedMembers {
                 && fed != null
                 && fed.fedTo() < topic.end()
                 && !feed.queueOf(topic).feedIsMissing();
+    }
+
+    /** Whether the topic has a feed that is younger than some of its records, and so may have passed over deleted ones. */
+    public boolean mayHavePassedOver(Topic topic) {
+        Feed feed = feedOf(topic);
+        return feed != null
+                && !feed.queueOf(topic).feedIsMissing()
+                && enrolled(topic, feed).owedFrom() > 0;
     }
 
     /** Whether its appends must wait. */

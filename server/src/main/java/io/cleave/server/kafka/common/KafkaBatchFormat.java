@@ -1,6 +1,5 @@
 package io.cleave.server.kafka.common;
 
-import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.BatchFormat;
@@ -8,7 +7,8 @@ import io.cleave.core.topic.FeedBatch;
 import io.cleave.core.topic.KeyedParts;
 import io.cleave.core.topic.StoredBatch;
 import java.nio.ByteBuffer;
-import java.util.Optional;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
@@ -42,33 +42,9 @@ public final class KafkaBatchFormat implements BatchFormat {
         }
     }
 
-    /** The base offset and the base timestamp stay, so the records' deltas still hold. */
     @Override
-    public Optional<StoredBatch> filter(StoredBatch batch, Predicate<BatchFormat.Keyed> stays) {
-        ByteWriter left = new ByteWriter(0);
-        int count = 0;
-        int lastDelta = 0;
-        long maxTimestamp = RecordBatch.NO_TIMESTAMP;
-        for (RecordCursor cursor = new RecordCursor(batch); cursor.next(); ) {
-            if (stays.test(cursor.keyed())) {
-                left.raw(cursor.bytes());
-                count++;
-                lastDelta = (int) (cursor.offset() - batch.offset());
-                maxTimestamp = Math.max(maxTimestamp, cursor.timestamp());
-            }
-        }
-        ByteBuffer whole = ByteBuffer.wrap(batch.batch());
-        if (count == 0 || count == whole.getInt(Batches.RECORD_COUNT)) {
-            return count == 0 ? Optional.empty() : Optional.of(batch);
-        }
-        ByteBuffer filtered = Batches.withRecords(whole, left.view())
-                .putInt(Batches.LAST_OFFSET_DELTA, lastDelta)
-                .putLong(Batches.MAX_TIMESTAMP, maxTimestamp)
-                .putInt(Batches.RECORD_COUNT, count);
-        if (filtered.limit() > BatchFormat.MAX_FILTERED_BYTES) {
-            throw new BatchFormat.GrowsTooLarge();
-        }
-        return Optional.of(new StoredBatch(batch.offset(), lastDelta + 1, Utils.toArray(Batches.sealed(filtered))));
+    public List<StoredBatch> filter(StoredBatch batch, Predicate<BatchFormat.Keyed> stays) {
+        return BatchFilter.filter(batch, stays);
     }
 
     @Override
@@ -96,6 +72,21 @@ public final class KafkaBatchFormat implements BatchFormat {
         ByteBuffer copy = ByteBuffer.wrap(Utils.toArray(batch));
         copy.putShort(Batches.ATTRIBUTES, (short) (copy.getShort(Batches.ATTRIBUTES) | Batches.APPEND_TIME_BIT));
         return Batches.sealed(copy.putLong(Batches.MAX_TIMESTAMP, appendTime));
+    }
+
+    @Override
+    public boolean needsOtherCodecThan(ByteBuffer batch, int codec) {
+        return Batches.isCompressed(batch.slice())
+                && (batch.slice().getShort(Batches.ATTRIBUTES) & Batches.CODEC_BITS) != codec;
+    }
+
+    @Override
+    public ByteBuffer recoded(ByteBuffer batch, int codec) {
+        ByteBuffer header = Batches.headerOf(batch.slice());
+        header.putShort(
+                Batches.ATTRIBUTES, (short) ((header.getShort(Batches.ATTRIBUTES) & ~Batches.CODEC_BITS) | codec));
+        ByteBuffer records = Objects.requireNonNull(Batches.records(batch.slice(), Batches.MAX_INFLATED_BYTES));
+        return Batches.sealed(Batches.withRecords(header, records));
     }
 
     @Override

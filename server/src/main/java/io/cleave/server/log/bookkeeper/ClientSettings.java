@@ -36,7 +36,7 @@ final class ClientSettings {
         settings.setAddEntryTimeout(2);
         settings.setReadEntryTimeout(2);
         settings.setClientConnectTimeoutMillis(2_000);
-        // By default a silent bookie costs a read two seconds, and a recovery that much for each entry.
+        // By default a silent bookie costs a recovery two seconds for each entry. Other reads go by CopyReads.
         settings.setFirstSpeculativeReadTimeout(100);
         settings.setMaxSpeculativeReadTimeout(400);
         settings.setRecoveryReadBatchSize(16);

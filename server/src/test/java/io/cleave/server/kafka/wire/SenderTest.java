@@ -20,6 +20,7 @@ import io.cleave.server.log.Members;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +30,7 @@ import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -78,6 +80,16 @@ class SenderTest {
         assertThat(attempt.beganAfterNanos()).isBetween(before - 2 * MINUTE, after - 2 * MINUTE);
         assertThat(attempt.connection())
                 .isEqualTo(new ClientConnection(attempt.connection().client(), 8, 9, ClientConnection.Route.GATEWAY));
+    }
+
+    @Test
+    void aMemberThatJoinsThroughAGatewayKeepsItsOwnName() {
+        Link gateway = new Link(node, "cleave").actingFor(7, 1);
+        gateway.greet(new RawTaggedField(Tags.CLIENT_NAME, "10.1.2.3 billing a".getBytes(StandardCharsets.UTF_8)));
+
+        gateway.send(new JoinGroupRequestData());
+
+        assertThat(gateway.last().origin()).isEqualTo(new KafkaRequest.Origin("10.1.2.3", "billing a"));
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongUnaryOperator;
 
 /** Shows the {@link LogAudit} everything that a host gives the logs, and everything that they tell it. */
 record AuditedLogs(Logs real, LogAudit audit, Runnable onAppend, Host host) implements Logs {
@@ -127,6 +128,11 @@ record AuditedLogs(Logs real, LogAudit audit, Runnable onAppend, Host host) impl
     }
 
     @Override
+    public CompletableFuture<LongUnaryOperator> agedEntries(long logId) {
+        return real.agedEntries(logId);
+    }
+
+    @Override
     public CompletableFuture<Long> firstKeptAfresh(long logId) {
         long atLeast = audit.chainOf(logId).firstKept();
         return real.firstKeptAfresh(logId).thenApply(first -> {
@@ -141,7 +147,7 @@ record AuditedLogs(Logs real, LogAudit audit, Runnable onAppend, Host host) impl
     }
 
     @Override
-    public boolean shed(int taker, long lackingBytes) {
-        return real.shed(taker, lackingBytes);
+    public boolean shed(int taker, long lackingBytes, long roomBytes) {
+        return real.shed(taker, lackingBytes, roomBytes);
     }
 }
