@@ -27,3 +27,6 @@ A writer that was passed over all the same reports what it acknowledged once it 
 The first call still changes nothing, so a refusal there costs no node. A refusal at the second leaves the cluster stopped until the command is repeated. `SilentNodesRefusalTest.aNodeThatIsCutOff…` and `aNodeAnswersItsDismissal…` show both halves.
 
 A node that is wrongly declared stopped, or whose firewall rejects connections, can't be told from a stopped one: the command receives the same bytes. Trusting no refused connection would only have every operator declare every node.
+
+**Still open.** Such a node's report is missing if its clock is set forward before it compares its note. A monotonic clock wouldn't outlast a reboot, and reporting every log that ends early would fail the status after every restore.
+Neither was built. `GivenUpWriterTest.itReportsThoughItsClockHasBeenSet…` is marked as expected to fail.

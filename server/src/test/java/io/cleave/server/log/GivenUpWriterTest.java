@@ -3,6 +3,7 @@ package io.cleave.server.log;
 import static io.cleave.server.log.LogCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.rollback.EpochChange;
 import io.cleave.core.rollback.TableMark;
 import io.cleave.core.table.Table;
@@ -11,6 +12,7 @@ import io.cleave.server.log.builtin.BookieLogs;
 import io.cleave.server.store.StoreSession;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -94,6 +96,18 @@ class GivenUpWriterTest {
         witnesses.writerNotes(log.save(1));
 
         assertThat(witnesses.writerReports(tableOfANewEpoch())).hasSize(1);
+    }
+
+    @Test
+    void itReportsThoughItsClockHasBeenSetForwardSince(@TempDir Path folder) throws Exception {
+        cluster.storeFirstCommitOfEpoch(System.currentTimeMillis() - 1);
+        LossWitnesses witnesses = new LossWitnesses(cluster, folder);
+        witnesses.writerNotes(log.save(1));
+        witnesses.clockIsSetForward(Duration.ofMinutes(10));
+
+        List<String> reports = witnesses.writerReports(tableOfANewEpoch());
+        KnownBug.stillShows(
+                "cut-off-nodes-outlive-their-epoch", () -> assertThat(reports).hasSize(1));
     }
 
     private Table tableOfANewEpoch() {

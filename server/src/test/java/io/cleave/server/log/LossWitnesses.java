@@ -17,6 +17,7 @@ import io.cleave.server.loss.LossFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,21 @@ final class LossWitnesses {
             witness.start(known -> CompletableFuture.completedFuture(Map.of()));
             eventually().until(() -> !noted().isEmpty());
         }
+    }
+
+    /** The notes so far then look that much older. */
+    void clockIsSetForward(Duration step) throws IOException {
+        new AcknowledgedFile(folder)
+                .write(
+                        "test",
+                        noted().stream()
+                                .map(note -> new Acknowledged(
+                                        note.logId(),
+                                        note.entries(),
+                                        note.tableEpoch(),
+                                        note.atMs() - step.toMillis(),
+                                        note.tableVersion()))
+                                .toList());
     }
 
     /** Its next process compares the note with the closed log. */
