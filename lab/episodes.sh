@@ -12,7 +12,7 @@
 #   stall    the lease holder stalls in mid-split     rings    the ring changes four times a second
 #   split-restart everything is killed at 60% of a split, and some then can't reach the store
 # Only for seeds from 100 up, which have zones:
-#   zone     one is paused, cut off or loses disks    two-zones  one is killed, and returns once a second is
+#   zone     one is paused, cut off or loses disks    two-zones  one is killed or paused until a second is killed
 # Only for feed:
 #   lag      it stands still until records expire     flood    it falls 256 MiB behind; play it after keep
 #   restore  a backup is restored, and what was written since is lost; play it after keep

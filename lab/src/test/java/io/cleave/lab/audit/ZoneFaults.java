@@ -15,6 +15,7 @@ final class ZoneFaults {
     private final Stage stage;
     private final FaultInjector injector;
     private final EpisodeSchedule deck;
+    private int timesTwoWereLost;
 
     ZoneFaults(Stage stage) {
         this.stage = stage;
@@ -34,24 +35,28 @@ final class ZoneFaults {
     }
 
     /**
-     * The first to return has restarted, and lacks what was written while it was away. Only its store member is paused instead,
-     * since a restarted one must wait for the second zone (journal/standby-copies.md).
+     * The first to return lacks what was written while it was away. It is killed, and every second time only paused. Its store
+     * member is always paused, since a restarted one must wait for the second zone (journal/standby-copies.md).
      */
     void loseTwo() {
         List<List<ServerProcess>> zones = zonesOnceOneCanBeLost();
-        List<ServerProcess> members =
-                zones.get(0).stream().filter(process -> process.has(Role.STORE)).toList();
-        List<ServerProcess> rest = zones.get(0).stream()
-                .filter(process -> !members.contains(process))
+        boolean pausesAll = timesTwoWereLost++ % 2 == 1;
+        List<ServerProcess> paused = zones.get(0).stream()
+                .filter(process -> pausesAll || process.has(Role.STORE))
                 .toList();
-        members.forEach(injector::pause);
-        kill(rest);
+        List<ServerProcess> killed = zones.get(0).stream()
+                .filter(process -> !paused.contains(process))
+                .toList();
+        stage.evidence.tell("of one zone, %s are paused and %s killed".formatted(paused, killed));
+        paused.forEach(injector::pause);
+        killed.forEach(ServerProcess::kill);
         serveForAWhile();
-        kill(zones.get(1));
+        stage.evidence.tell("the zone of %s is killed".formatted(zones.get(1)));
+        zones.get(1).forEach(ServerProcess::kill);
         Workers.rest(stage.random.nextInt(4000));
         stage.evidence.tell("  the first zone returns");
-        members.forEach(ServerProcess::resume);
-        rest.forEach(ServerProcess::start);
+        paused.forEach(ServerProcess::resume);
+        killed.forEach(ServerProcess::start);
         serveForAWhile();
     }
 
@@ -65,11 +70,6 @@ final class ZoneFaults {
     private void cutOff(List<ServerProcess> zone) {
         Party rest = Party.of(stage.cluster.processes()).without(Party.of(zone));
         injector.disturb(stage.network.cut(Party.of(zone), rest, stage.random.nextBoolean()));
-    }
-
-    private void kill(List<ServerProcess> zone) {
-        stage.evidence.tell("the zone of %s is killed".formatted(zone));
-        zone.forEach(ServerProcess::kill);
     }
 
     private static void spoil(List<ServerProcess> zone, Consumer<ServerProcess> damage) {

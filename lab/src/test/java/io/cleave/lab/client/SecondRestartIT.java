@@ -1,10 +1,13 @@
 package io.cleave.lab.client;
 
+import static org.awaitility.Awaitility.await;
+
 import io.cleave.client.CleaveClient;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.server.config.Setting;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -33,6 +36,9 @@ class SecondRestartIT {
 
             load.awaitProgress();
             load.awaitProgress();
+
+            await().atMost(Duration.ofSeconds(60))
+                    .until(() -> cluster.admin().status().serving());
 
             cluster.node(0).start();
             cluster.awaitServing();
