@@ -64,3 +64,9 @@ have answered (`SilentParty`). That should save 300 ms, and has not been timed a
 
 `ZoneTest` scripts the lease holder's decisions. `ZoneSimulationTest` gives zones to a cluster with records, loses one, and brings it back with its disks or without. It also runs all the log's other faults in three zones.
 `ZoneWorkloadsIT` has a lease of ten minutes, so it fails if anything waits for a lease or a session to time out.
+
+## Noticing it sooner
+
+Later runs still missed the 3 s. A candidate asked around only once its connection to the holder had timed out, which in one run's logs was about 1.5 s after the fault. Where a zone can be spared, it now also asks when the kernel has had no acknowledgement for 0.9 s,
+and acts on that only if one whole zone is silent. So a zone that is silent for a second loses the lease as well as its nodes. [A session could also stay with a silent member](bugs/session-stays-with-silent-member.md).
+Neither change has been timed with `zone-loss.yaml` on an idle machine, so the 3 s aren't shown to be met.

@@ -356,12 +356,20 @@ public class StoreSession implements AutoCloseable {
                 && attempt == connectionAttempts.get()
                 && answers == unanswered.endedSoFar()) {
             LOG.info("the machine of the store member at {} doesn't answer", suspect);
-            try {
-                current().getTestable().closeSocket();
-            } catch (IOException e) {
-                LOG.debug("can't hang up on that member", e);
-            }
+            hangUp();
         }
+    }
+
+    /** Fails the calls that are waiting, and has the session go on over a new connection. */
+    void hangUp() {
+        ZooKeeper stuck = current();
+        try {
+            stuck.getTestable().closeSocket();
+        } catch (IOException e) {
+            LOG.debug("can't hang up on that member", e);
+        }
+        // The client notices a closed socket only when it has something to send, and its next ping may be far off.
+        stuck.exists(root, false, (code, path, context, stat) -> {}, null);
     }
 
     /** Makes an empty node, and those above it, wherever they are absent. That says nothing, so it needs no {@link Fence}. */
