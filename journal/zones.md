@@ -67,6 +67,6 @@ have answered (`SilentParty`). That should save 300 ms, and has not been timed a
 
 ## Noticing it sooner
 
-Later runs still missed the 3 s. A candidate asked around only once its connection to the holder had timed out, which in one run's logs was about 1.5 s after the fault. Where a zone can be spared, it now also asks when the kernel has had no acknowledgement for 0.9 s,
-and acts on that only if one whole zone is silent. So a zone that is silent for a second loses the lease as well as its nodes. [A session could also stay with a silent member](bugs/session-stays-with-silent-member.md).
-Neither change has been timed with `zone-loss.yaml` on an idle machine, so the 3 s aren't shown to be met.
+Later runs still missed the 3 s. One delay was that [a session could stay with a silent member](bugs/session-stays-with-silent-member.md), which is mended but hasn't been timed.
+A candidate also asks around only once its connection to the holder has timed out, which in one run's logs was about 1.5 s after the fault. Commit aa557929 had it ask as soon as the kernel had had no acknowledgement for 0.9 s.
+That was undone, because it had no test and no idle machine was there to time it. So the 3 s aren't shown to be met.

@@ -2,11 +2,9 @@ package io.cleave.server.peer;
 
 import io.cleave.server.net.Hello;
 import io.cleave.server.net.PendingChannels;
-import io.cleave.server.net.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -85,10 +83,6 @@ final class Link implements Backlog.Holder {
                 }
             });
         }
-    }
-
-    boolean isUnacknowledgedFor(Duration time) {
-        return Sockets.isUnacknowledgedFor(channel, time);
     }
 
     void close() {

@@ -198,11 +198,6 @@ public record Ledger(
         return copies.stream().anyMatch(copy -> copy.isGivenUp(table));
     }
 
-    /** Whether so many of its disks have been replaced that an entry may have been on those alone. */
-    public boolean hasLostItsDisks(Table table) {
-        return copies.stream().filter(copy -> copy.isReplaced(table)).count() >= quorum(copies.size());
-    }
-
     /** Of an ended ledger: whether a live node still has a disk that holds all of it. */
     public boolean hasWholeCopyInReach(Table table) {
         return copies.stream().anyMatch(copy -> {

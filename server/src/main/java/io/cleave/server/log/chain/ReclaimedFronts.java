@@ -43,7 +43,7 @@ public final class ReclaimedFronts {
     private CompletableFuture<Long> firstLeft(long logId, long firstKept) {
         // What went with its disks hasn't expired.
         long end = chains.borrowed().newest(logId).ledgers().stream()
-                .takeWhile(ledger -> !ledger.isOpen() && !wentWithItsDisks(ledger))
+                .takeWhile(ledger -> !ledger.isOpen() && !ledger.isWrittenOff(tables.get()))
                 .mapToLong(Ledger::end)
                 .reduce(firstKept, Math::max);
         Restored restored = new Restored(logId, end);
@@ -53,10 +53,6 @@ public final class ReclaimedFronts {
             found.remove(restored, search);
             return firstKept;
         });
-    }
-
-    private boolean wentWithItsDisks(Ledger ledger) {
-        return ledger.isWrittenOff(tables.get()) && ledger.hasLostItsDisks(tables.get());
     }
 
     private CompletableFuture<Long> halve(long logId, long from, long guess, long to) {

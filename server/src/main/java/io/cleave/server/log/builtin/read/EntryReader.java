@@ -327,11 +327,11 @@ public final class EntryReader {
                 .isPresent();
     }
 
-    /** Replaced disks may still come back, but a single one held nothing that no other had. */
+    /** A replaced disk may still come back. */
     private boolean seemsReclaimed(Read read, Source source) {
         return chains.isRestored(source.ledgerId())
                 && ledgerThatAllLack(read, source)
-                        .filter(ledger -> !ledger.hasLostItsDisks(bookies.table()))
+                        .filter(ledger -> ledger.copies().stream().noneMatch(copy -> copy.isReplaced(bookies.table())))
                         .isPresent();
     }
 
