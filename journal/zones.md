@@ -64,3 +64,9 @@ have answered (`SilentParty`). That should save 300 ms, and has not been timed a
 
 `ZoneTest` scripts the lease holder's decisions. `ZoneSimulationTest` gives zones to a cluster with records, loses one, and brings it back with its disks or without. It also runs all the log's other faults in three zones.
 `ZoneWorkloadsIT` has a lease of ten minutes, so it fails if anything waits for a lease or a session to time out.
+
+## Noticing it sooner
+
+Later runs still missed the 3 s. One delay was that [a session could stay with a silent member](bugs/session-stays-with-silent-member.md), which is mended but hasn't been timed.
+A candidate also asks around only once its connection to the holder has timed out, which in one run's logs was about 1.5 s after the fault. Commit aa557929 had it ask as soon as the kernel had had no acknowledgement for 0.9 s.
+That was undone, because it had no test and no idle machine was there to time it. So the 3 s aren't shown to be met.

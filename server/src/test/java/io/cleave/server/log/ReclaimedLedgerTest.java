@@ -2,6 +2,7 @@ package io.cleave.server.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.ReclaimedEntryException;
@@ -132,6 +133,26 @@ class ReclaimedLedgerTest {
                                     new WithoutFront(5, new IOException("a node is away")))
                             .firstLeft(log.id))
                     .isCompletedWithValue(0L);
+        }
+    }
+
+    @Test
+    void oneReplacedDiskHidesNoExpiry(@TempDir Path folder) throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = cluster.write(0).save(10);
+            cluster.newLogs().close(log.id).join();
+            for (int node = 0; node < 3; node++) {
+                cluster.bookie(node).bookie().delete(cluster.lastLedger(log).id());
+            }
+            long restoredAt = cluster.members.beginEpoch().table().version();
+            cluster.restartEmpty(0);
+            Throwable failure =
+                    read(cluster, log, restoredAt).handle((entry, why) -> why).join();
+
+            assertThat(failure).isNotNull();
+            KnownBug.stillShows(
+                    "replaced-disk-blocks-restored-readers",
+                    () -> assertThat(failure).isInstanceOf(ReclaimedEntryException.class));
         }
     }
 
