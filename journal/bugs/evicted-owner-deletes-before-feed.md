@@ -9,5 +9,6 @@ Status: fixed.
 **Cause.** The command waited only for the live nodes. An evicted one goes on until its log is closed.
 
 **Fix.** It also waits until every evicted node's log is closed, and otherwise fails and asks to be repeated.
+A replay showed that the command then said only that no coordinator answers, since its deadline cut the last attempt short. A failed call now also gives the reason of the attempt before.
 
-**Tests.** `FailoverTest.anEvictedOwnerCountsAsAWriterUntilItsLogIsClosed`.
+**Tests.** `FailoverTest.anEvictedOwnerCountsAsAWriterUntilItsLogIsClosed`, and `LastAttemptTest` for the message.

@@ -285,6 +285,7 @@ public final class AdminClient {
     }
 
     private <T> T call(long deadline, BiFunction<Address, Duration, T> attempt) {
+        AdminException earlier = null;
         for (int turn = preferred; ; turn = (turn + 1) % endpoints.size()) {
             Runnable tryAnotherAddress = HostNames.SYSTEM.onFailure(endpoints.get(turn));
             try {
@@ -296,8 +297,9 @@ public final class AdminClient {
                 tryAnotherAddress.run();
                 boolean lastChance = deadline - System.nanoTime() < 2 * BETWEEN_ATTEMPTS.toNanos();
                 if (e.isFinal() || lastChance || Thread.currentThread().isInterrupted()) {
-                    throw e;
+                    throw earlier == null ? e : e.after(earlier);
                 }
+                earlier = e;
             }
             LockSupport.parkNanos(BETWEEN_ATTEMPTS.toNanos());
         }

@@ -67,6 +67,14 @@ public final class AdminException extends RuntimeException {
                 : this;
     }
 
+    /** A call's last attempt may have been cut short by its deadline, and then the one before says more. */
+    AdminException after(AdminException earlier) {
+        return isFinal() || view().equals(earlier.view())
+                ? this
+                : new AdminException(
+                        status, code, getMessage() + " (the attempt before: " + earlier.getMessage() + ")");
+    }
+
     public ErrorView view() {
         return new ErrorView(code, String.valueOf(getMessage()));
     }
