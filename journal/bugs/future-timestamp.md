@@ -13,6 +13,8 @@ Status: fixed.
 **Why the default is a hundred years, and not Kafka's hour.** Cleave promises that a wrong clock stops no append. With an hour, one owner whose clock is behind would refuse every producer with a final error.
 A time in microseconds is 50,000 years ahead, while a clock that has lost the date is under 60 years behind. A topic that would sooner trust the clocks can have the hour.
 
+**A hole in the first version.** Independent testing noticed that one such record, stored earlier, would stop MirrorMaker's copying. Its batches are now exempt.
+
 **Cost.** A program that keeps other numbers in its timestamps must raise the setting.
 
 **Test.** `FutureTimestampTest`.

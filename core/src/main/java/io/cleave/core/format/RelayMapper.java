@@ -49,6 +49,7 @@ final class RelayMapper {
                     + USUAL_OVERHEAD_BYTES * request.appends().size();
         }
         BitSet keyed = new BitSet(0);
+        BitSet mirrored = new BitSet(0);
         int place = 0;
         ByteWriter out = new ByteWriter(bytes);
         var proto = RelayProto.RelayedRequests.newBuilder();
@@ -58,6 +59,7 @@ final class RelayMapper {
             proto.addRouteVersions(request.routeVersion());
             namesOlderRoutes |= request.routeVersion() != request.ringVersion();
             for (Append append : request.appends()) {
+                mirrored.set(place, append.isMirrored());
                 keyed.set(place++, append.hasKeys());
             }
         }
@@ -66,6 +68,7 @@ final class RelayMapper {
                 .setSequence(message.sequence())
                 .setRequests(UnsafeByteOperations.unsafeWrap(out.view()))
                 .setChecksum(checksumOf(out.view()))
+                .setMirrored(UnsafeByteOperations.unsafeWrap(mirrored.toByteArray()))
                 .setKeyed(UnsafeByteOperations.unsafeWrap(keyed.toByteArray()))
                 .build();
     }
@@ -81,9 +84,12 @@ final class RelayMapper {
             requests.add(unpack(in, packed, place < proto.getRouteVersionsCount() ? proto.getRouteVersions(place) : 0));
         }
         BitSet keyed = BitSet.valueOf(proto.getKeyed().asReadOnlyByteBuffer());
+        BitSet mirrored = BitSet.valueOf(proto.getMirrored().asReadOnlyByteBuffer());
         int[] place = {0};
-        requests.forEach(
-                request -> request.appends().replaceAll(append -> keyed.get(place[0]++) ? append.withKeys() : append));
+        requests.forEach(request -> request.appends().replaceAll(append -> {
+            Append marked = mirrored.get(place[0]) ? append.mirrored() : append;
+            return keyed.get(place[0]++) ? marked.withKeys() : marked;
+        }));
         return new Relayed.Requests(proto.getSender(), proto.getSequence(), requests);
     }
 

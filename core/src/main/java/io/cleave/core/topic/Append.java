@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasKeys whether every record has a key, or needs none
  * @param transaction null unless the batch is part of one
  * @param batch opaque to the owner, and left alone by the caller until the append is answered
+ * @param isMirrored whether another cluster has accepted the records already, so that their timestamps aren't judged again.
  */
 public record Append(
         PartitionRef partition,
@@ -33,7 +34,8 @@ public record Append(
         boolean resumes,
         boolean hasKeys,
         @Nullable ProducerTransaction transaction,
-        ByteBuffer batch) {
+        ByteBuffer batch,
+        boolean isMirrored) {
     public static final long NO_PRODUCER = -1;
     public static final int NO_DIGEST = 0;
     public static final int MAX_BATCH_BYTES = (1 << 20) + 1024;
@@ -43,6 +45,36 @@ public record Append(
 
     /** Stands for sequence 0 in a retry that comes so late that its producer may have been forgotten. */
     public static final int LATE_FIRST = Integer.MIN_VALUE;
+
+    /** One that isn't mirrored. */
+    public Append(
+            PartitionRef partition,
+            boolean createsTopic,
+            long producer,
+            int producerEpoch,
+            int sequence,
+            int records,
+            long maxTimestamp,
+            int digest,
+            boolean resumes,
+            boolean hasKeys,
+            @Nullable ProducerTransaction transaction,
+            ByteBuffer batch) {
+        this(
+                partition,
+                createsTopic,
+                producer,
+                producerEpoch,
+                sequence,
+                records,
+                maxTimestamp,
+                digest,
+                resumes,
+                hasKeys,
+                transaction,
+                batch,
+                false);
+    }
 
     /** One that doesn't resume, and has no keys. */
     public Append(
@@ -105,14 +137,14 @@ public record Append(
     }
 
     public Append resuming() {
-        return with(/* resuming= */ true, hasKeys);
+        return with(/* resuming= */ true, hasKeys, isMirrored);
     }
 
-    public Append needingNoKeys() {
-        return with(resumes, /* keyed= */ true);
+    public Append mirrored() {
+        return with(resumes, hasKeys, /* mirrored= */ true);
     }
 
-    private Append with(boolean resuming, boolean keyed) {
+    private Append with(boolean resuming, boolean keyed, boolean mirrored) {
         return new Append(
                 partition,
                 createsTopic,
@@ -125,23 +157,12 @@ public record Append(
                 resuming,
                 keyed,
                 transaction,
-                batch);
+                batch,
+                mirrored);
     }
 
     public Append withKeys() {
-        return new Append(
-                partition,
-                createsTopic,
-                producer,
-                producerEpoch,
-                sequence,
-                records,
-                maxTimestamp,
-                digest,
-                resumes,
-                true,
-                transaction,
-                batch);
+        return with(resumes, /* keyed= */ true, isMirrored);
     }
 
     public Append in(ProducerTransaction named) {
@@ -157,7 +178,8 @@ public record Append(
                 resumes,
                 hasKeys,
                 named,
-                batch);
+                batch,
+                isMirrored);
     }
 
     public Append stamped(long time, BatchFormat format) {
@@ -181,7 +203,8 @@ public record Append(
                 resumes,
                 hasKeys,
                 transaction,
-                changed);
+                changed,
+                isMirrored);
     }
 
     /** A batch that a node has made of other topics' records. It has no producer. */

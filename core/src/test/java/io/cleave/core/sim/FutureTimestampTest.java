@@ -29,6 +29,18 @@ class FutureTimestampTest {
     }
 
     @Test
+    void aMirroredRecordIsTakenWhateverItsTime() {
+        Scenario.idle(s -> {
+            Append append = new Append(TOPIC, true, 1, 0, 0, 1, IN_MICROSECONDS, ByteBuffer.allocate(8)).mirrored();
+
+            assertThat(s.appendAll(s.ownerOf(TOPIC.topic()), List.of(append))
+                            .get(0)
+                            .outcome())
+                    .isEqualTo(Outcome.OK);
+        });
+    }
+
+    @Test
     void onlyATopicsOwnLimitDependsOnTheClockBeingRight() {
         TopicSettings strict = with(TopicSetting.MESSAGE_TIMESTAMP_AFTER_MAX_MS, 1000);
 

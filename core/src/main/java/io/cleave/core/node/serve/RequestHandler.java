@@ -252,6 +252,7 @@ public final class RequestHandler {
         }
         if (!isRepeat(instead)
                 && topic.settings().refusesTimestamp(append.maxTimestamp(), nowMillis)
+                && !append.isMirrored()
                 && state.log.formatLevel() >= FormatLevel.SIXTH) {
             return Appended.without(Outcome.TOO_FAR_AHEAD);
         }

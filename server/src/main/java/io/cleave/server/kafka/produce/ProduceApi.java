@@ -227,7 +227,7 @@ public final class ProduceApi {
                 if (kinds.get(i).resumes() && resumptions.mayResume(appends.get(i), request.arrivedAtNanos())) {
                     appends.set(i, appends.get(i).resuming());
                 } else if (kinds.get(i) == ProducerKind.MIRROR) {
-                    appends.set(i, appends.get(i).needingNoKeys());
+                    appends.set(i, appends.get(i).withKeys().mirrored());
                 }
             }
             return appends;

@@ -12,7 +12,7 @@ public enum ProducerKind {
     RESUMING(1),
     /** It resumes too. See {@link RebatchedRetries}. */
     SARAMA(2),
-    /** MirrorMaker. A compacted topic takes its records without keys, since the original may have kept such. */
+    /** MirrorMaker. A compacted topic takes its records without keys, and any topic those with far timestamps, since the original may have kept such. */
     MIRROR(3);
 
     private static final ProducerKind[] ALL = values();
