@@ -41,4 +41,6 @@ These are the testers' cases, each run once with the fixes on a busy machine.
 | 40 consumers, 200 Mbit/s between nodes | under 2% | 95% |
 | 10 consumers, 100 Mbit/s from BookKeeper | under 20% | 96% |
 
+On slower links, in one run each, the 40 consumers got 67% of 30 Mbit/s, and BookKeeper's 92% of 25 Mbit/s. Neither had a storage error.
+
 The producers' node still closed 11 connections, against over 500. A connection that TCP keeps silent for over 2 s before it has earned more patience can't be told from a stalled one.

@@ -32,7 +32,10 @@ that might yet adopt it (`OverfullHeirs`). A node's own earlier log has no limit
 `TopicLimitTest.anHeirThatWasGivenTooMuch…` plays this in the simulator. It wasn't run with real processes.
 
 **Indexes may grow into the reserve. This is open.** The growth is counted, so no heir is overfilled, but a failover may then find no room and wait, as in `whatFitsInNoReserveWaitsForItsOwnNode`.
-`TopicLimitTest.aFailoverFindsRoomAfter…` fills five nodes, gives each topic 255 batches and kills a node. It is expected to fail.
-One alternative is to refuse appends to existing topics on a healthy node.
+`TopicLimitTest.aFailoverFindsRoomAfter…` fills three nodes, gives each topic 255 batches and kills a node. It is expected to fail.
+One alternative is to refuse appends to existing topics on a healthy node. Another was tried: counting every topic from the start with the 1 KiB that a long history's index may take. That test's failover then found room,
+but its node took 36 topics instead of 130 to 180, and an existing cluster at half of its limit would be beyond its whole reserve as soon as it was upgraded. So it was undone.
+What is left to try is writing a grown index's edge to the log and dropping it from memory, which needs a new stored form.
+A node's last topic also passes its limit, so a full node's single partition just fails to fit into another full node's reserve.
 
 Known issue: when nodes are near their limit of topics, a failover can wait for memory, because topics with long histories grow into the reserve. No record is lost. Add nodes or memory before `cleave status` shows nodes near their limit.

@@ -2,6 +2,7 @@ package io.cleave.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.table.Incarnation;
 import java.util.Map;
@@ -19,6 +20,18 @@ class MachineHealthTest {
         assertThat(stage.ownedBy(0)).isEmpty();
         assertThat(stage.ownedBy(3)).isEmpty();
         assertThat(stage.commits).anyMatch(commit -> commit.why().contains("its process has gone"));
+    }
+
+    @Test
+    void aMachineThatIsSlowButStillHeardLosesItsPartitions() {
+        stage.nodes.get(0).heartbeatMs = 700;
+        stage.nodes.get(3).heartbeatMs = 700;
+        stage.run(120_000);
+        assertThat(stage.down()).isEmpty();
+
+        KnownBug.stillShows(
+                "slow-machine-keeps-its-partitions",
+                () -> assertThat(stage.ownedBy(0)).isEmpty());
     }
 
     @Test

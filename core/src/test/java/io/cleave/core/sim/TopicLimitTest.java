@@ -179,7 +179,10 @@ class TopicLimitTest {
         Scenario.idle(onePartitionEach, s -> {
             List<String> topics = new ArrayList<>();
             for (NodeHost node : s.cluster.nodes) {
-                List<String> own = fill(s, node);
+                List<String> filled = fill(s, node);
+                // The last topic passes the limit, which alone would leave no room for a whole node's topics.
+                filled.subList(0, 3).forEach(topic -> s.delete(node, topic));
+                List<String> own = filled.subList(3, filled.size());
                 topics.addAll(own);
                 List<Append> batches = own.stream()
                         .map(topic -> new Batch(0, topic, Append.NO_PRODUCER, -1, 1, 0).attempt(0))

@@ -30,7 +30,9 @@ public final class RequestMemory {
     public int responseBytesPerSecond() {
         Throttles throttles = connection.throttlesFor(request.api());
         long allowed = throttles == null ? Long.MAX_VALUE : throttles.reads().bytesPerSecond();
-        return (int) Math.min(connection.outbox().bytesPerSecond(), Math.max(Outbox.LEAST_BYTES_PER_SECOND, allowed));
+        // A fetch that names thousands of partitions would otherwise spend most of either on their names.
+        long least = Math.max(Outbox.LEAST_BYTES_PER_SECOND, 8L * slot.requestBytes());
+        return (int) Math.max(least, Math.min(connection.outbox().bytesPerSecond(), allowed));
     }
 
     /** For the I/O thread, before any work on the request. */
