@@ -11,6 +11,7 @@ import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.CarrierCursor;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.Topic;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,9 +22,6 @@ import java.util.function.Consumer;
 
 /** An incarnation's work for the partitions of carriers that it serves, or has lately served. */
 public final class Carriers {
-    /** Beyond it, arriving batches stay as they came, in their requests' share of the memory. */
-    private static final long MAX_HEAP_BYTES = 32 << 20;
-
     private static final Courier.Kind<Carried.Errand, Carried.Reply> ERRANDS = new Courier.Kind<>(
             0,
             Carried.Errand::hash,
@@ -53,7 +51,10 @@ public final class Carriers {
         this.handler = handler;
         this.store = store;
         courier = new Courier<>(ERRANDS, state, environment);
-        divider = new Divider(environment);
+        divider = new Divider(
+                environment.background(),
+                environment.mailbox(),
+                arrival -> environment.batches().divide(arrival.append.batch(), arrival.carrier));
         reporter = new CarrierReporter(state, environment.network());
     }
 
@@ -89,15 +90,16 @@ public final class Carriers {
     /** Returns when to be called again. */
     public long step(long nowNanos) {
         long wakeAt = Long.MAX_VALUE;
-        long heapBytes = 0;
+        Map<String, Long> heapBytes = busy.isEmpty() ? Map.of() : new HashMap<>();
         if (!busy.isEmpty()) {
-            for (Carrier carrier : List.copyOf(busy.values())) {
+            for (Map.Entry<Topic, Carrier> each : List.copyOf(busy.entrySet())) {
+                Carrier carrier = each.getValue();
                 wakeAt = Math.min(wakeAt, carrier.step(nowNanos));
-                heapBytes += carrier.heapBytes();
+                heapBytes.merge(each.getKey().name(), carrier.heapBytes(), Long::sum);
             }
             busy.values().removeIf(Carrier::isIdle);
         }
-        divider.step(heapBytes < MAX_HEAP_BYTES);
+        divider.step(heapBytes);
         reporter.step(nowNanos);
         return Math.min(wakeAt, courier.step(nowNanos));
     }
