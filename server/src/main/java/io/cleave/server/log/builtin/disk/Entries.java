@@ -29,6 +29,10 @@ public interface Entries {
 
     Optional<ByteBuf> read(long ledgerId, long id) throws IOException;
 
+    default boolean isOnDevice(long ledgerId, long id) throws IOException {
+        return true;
+    }
+
     Optional<ByteBuf> readLast(long ledgerId, long highestId) throws IOException;
 
     long firstMissing(long ledgerId, long from) throws IOException;
@@ -42,6 +46,10 @@ public interface Entries {
     void forgetBelow(long ledgerId, long id) throws IOException;
 
     List<Stretch> stretchesIn(FileId file, long partBytes) throws IOException;
+
+    default boolean storeAgain(FileId file) throws IOException, InterruptedException {
+        return false;
+    }
 
     void beginAnotherFile() throws IOException;
 
