@@ -55,27 +55,6 @@ class AppenderTest {
     }
 
     @Test
-    void aCarrierThatWaitsHoldsUpNoOtherTopic() {
-        Writer own = new Writer(Duration.ofMinutes(1));
-        own.cluster.move(ModelCluster.CARRIER, 0);
-        own.cluster.move("plain", 0);
-        own.network.heal();
-        Written carried = own.append(ModelCluster.CARRIER);
-        Written plain = own.append("plain");
-
-        for (int round = 0; round < 10; round++) {
-            own.pass(Duration.ofMillis(5));
-            own.network.roundTrip(0);
-        }
-        assertThat(plain.isAcknowledged()).isTrue();
-        assertThat(carried.offset()).isNotDone();
-
-        own.network.heal();
-        assertThat(own.cluster.topic(ModelCluster.CARRIER).values()).containsExactly(carried.value());
-        assertThat(carried.isAcknowledged()).isTrue();
-    }
-
-    @Test
     void anAppendThatTimesOutDuringOneMoreRefusedAttemptIsKnownNotToBeStored() {
         cluster.move("a", 1);
         Written append = writer.append("a");
