@@ -134,9 +134,6 @@ public final class Tags {
     /** With {@link #CLIENT_CONNECTION}, in UTF-8: the client's host, a space, and its id. They are only shown in its group's description. */
     public static final int CLIENT_NAME = 10_065;
 
-    /** In a Produce request, and empty: the client has other connections for carriers, and wants their batches sent back from this one. */
-    public static final int NO_CARRIERS = 10_070;
-
     /** In a partition of a gateway's Produce request: a byte that is 1 if the batch adds its partition to its transaction, and the transactional id. */
     public static final int TRANSACTION = 10_085;
 

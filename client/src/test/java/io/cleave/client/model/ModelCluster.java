@@ -3,7 +3,6 @@ package io.cleave.client.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.common.RelayTags;
-import io.cleave.common.Tags;
 import io.cleave.core.Clock;
 import io.cleave.core.protocol.Relayed;
 import io.cleave.core.ring.HashRange;
@@ -33,7 +32,6 @@ import org.apache.kafka.common.record.internal.Records;
  * Nodes that share their topics and answer at once, each only for what the true ring gives it. It is also the clock.
  */
 public final class ModelCluster implements Clock {
-    public static final String CARRIER = "carrier.";
     public static final int NODES = 3;
     private static final int PARTITIONS = 4;
 
@@ -138,9 +136,6 @@ public final class ModelCluster implements Clock {
                 result.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
             } else if (rejected.contains(topic.name())) {
                 result.setErrorCode(Errors.INVALID_TOPIC_EXCEPTION.code());
-            } else if (topic.name().equals(CARRIER)
-                    && request.unknownTaggedFields().stream().anyMatch(field -> field.tag() == Tags.NO_CARRIERS)) {
-                result.setErrorCode(Errors.PREFERRED_LEADER_NOT_AVAILABLE.code());
             } else if (full) {
                 result.setErrorCode(Errors.POLICY_VIOLATION.code()).setErrorMessage("no memory for more topics");
             } else {

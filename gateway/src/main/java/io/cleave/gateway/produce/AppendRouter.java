@@ -3,7 +3,6 @@ package io.cleave.gateway.produce;
 import io.cleave.client.internal.transport.Activity;
 import io.cleave.client.internal.transport.Backoff;
 import io.cleave.client.internal.transport.BackoffQueue;
-import io.cleave.client.internal.transport.CarrierLanes;
 import io.cleave.client.internal.transport.Destinations;
 import io.cleave.client.internal.transport.Transport;
 import io.cleave.core.Clock;
@@ -34,6 +33,8 @@ public final class AppendRouter implements Activity {
     private static final long SWEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long SWEEP_WHEN_CROWDED_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+    private static final int MAX_CARRIERS = 1 << 16;
+
     private final Transport transport;
     private final Clock clock;
     private final AtomicLong heldBytes;
@@ -41,7 +42,7 @@ public final class AppendRouter implements Activity {
     private final Map<PartitionQueue.Key, PartitionQueue> queues = new LinkedHashMap<>();
     private final Map<Integer, Outbox> outboxes = new HashMap<>();
     private final Map<Integer, Outbox> outboxesAside = new HashMap<>();
-    private final CarrierLanes<Outbox> lanes;
+    private final Map<Integer, CarrierLanes> lanes = new HashMap<>();
     private final Set<Outbox> nonEmpty = new LinkedHashSet<>();
     private final BackoffQueue<PartitionQueue> resting = new BackoffQueue<>();
     private final SequenceGaps gaps = new SequenceGaps();
@@ -54,6 +55,9 @@ public final class AppendRouter implements Activity {
      * connection in order, so these go over a second connection.
      */
     private final Set<Route> recovering = new HashSet<>();
+
+    /** The hashes of carriers' partitions, as owners have pointed them out. These go over {@link CarrierLanes}. */
+    private final Set<Long> carriers = new HashSet<>();
 
     private Set<Object> gone = new HashSet<>();
     private Ring ring;
@@ -71,7 +75,6 @@ public final class AppendRouter implements Activity {
         this.clock = clock;
         this.heldBytes = heldBytes;
         this.crowdedBytes = crowdedBytes;
-        lanes = new CarrierLanes<>(transport, (lane, node) -> new Outbox(lane, node, true), Outbox::isIdle);
         ring = transport.ring();
         sweptAtNanos = clock.nanos();
     }
@@ -243,10 +246,12 @@ public final class AppendRouter implements Activity {
     }
 
     private Outbox outboxFor(PartitionQueue queue) {
-        long hash = queue.key.partition().hash();
-        Route route = ring.routeOf(hash);
-        if (lanes.isCarrier(hash)) {
-            return lanes.outboxFor(hash, route.node());
+        Route route = routeOf(queue);
+        if (!carriers.isEmpty() && carriers.contains(queue.key.partition().hash())) {
+            return lanes.computeIfAbsent(
+                            route.node(),
+                            node -> new CarrierLanes(transport.aside().aside(), node))
+                    .outboxFor(queue.key.partition().hash());
         }
         return !recovering.isEmpty() && recovering.contains(route)
                 ? outboxesAside.computeIfAbsent(route.node(), node -> new Outbox(transport.aside(), node, false))
@@ -287,7 +292,10 @@ public final class AppendRouter implements Activity {
         if (!results.isEmpty()
                 && results.get(results.size() - 1).errorCode()
                         == ProduceApi.NEEDS_OWN_CONNECTION.error().code()) {
-            lanes.noteCarrier(queue.key.partition().hash());
+            if (carriers.size() == MAX_CARRIERS) {
+                carriers.clear();
+            }
+            carriers.add(queue.key.partition().hash());
         }
     }
 

@@ -7,8 +7,6 @@ import org.apache.kafka.common.protocol.Errors;
 enum AppendVerdict {
     STORED(Attempt.Result.STORED),
     WRONG_NODE(Attempt.Result.REFUSED),
-    /** It is for a carrier, and has to go over another connection. */
-    WRONG_CONNECTION(Attempt.Result.REFUSED),
     /** The topic has no room for another producer just now. */
     TOO_MANY_PRODUCERS(Attempt.Result.REFUSED),
     /** The cluster's disks have no room just now. */
@@ -49,7 +47,6 @@ enum AppendVerdict {
         return switch (error) {
             case NONE -> STORED;
             case NOT_LEADER_OR_FOLLOWER -> WRONG_NODE;
-            case PREFERRED_LEADER_NOT_AVAILABLE -> WRONG_CONNECTION;
             case NOT_ENOUGH_REPLICAS -> TOO_MANY_PRODUCERS;
             case KAFKA_STORAGE_ERROR -> DISK_FULL;
             case UNKNOWN_PRODUCER_ID -> FORGOTTEN;

@@ -6,7 +6,6 @@ import io.cleave.client.ClientOptions;
 import io.cleave.client.internal.transport.Activity;
 import io.cleave.client.internal.transport.Backoff;
 import io.cleave.client.internal.transport.BackoffQueue;
-import io.cleave.client.internal.transport.CarrierLanes;
 import io.cleave.client.internal.transport.Destinations;
 import io.cleave.client.internal.transport.Transport;
 import io.cleave.common.RelayTags;
@@ -52,7 +51,6 @@ public final class Appender implements Activity {
     private final Map<PartitionRef, PartitionQueue> queues = new LinkedHashMap<>();
     private final Int2ObjectMap<Outbox> outboxes = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectMap<Outbox> outboxesAside = new Int2ObjectOpenHashMap<>();
-    private final CarrierLanes<Outbox> lanes;
     private final BacklogPacers pacers;
     private final List<Outbox> nonEmpty = new ArrayList<>();
     /** Those whose relay has failed, perhaps because the owner has. */
@@ -85,8 +83,6 @@ public final class Appender implements Activity {
         this.ringVersion = transport.ring().version();
         this.positions = new ProducerPositions(random, clock);
         this.clientSeed = random.nextLong();
-        this.lanes = new CarrierLanes<>(
-                transport, (lane, node) -> new Outbox(lane, node, clientSeed, true), outbox -> !outbox.isWaiting());
     }
 
     public void add(PendingAppend append) {
@@ -178,9 +174,6 @@ public final class Appender implements Activity {
         for (Route route : ring.routesSince(ringVersion)) {
             endBackoff(outboxes.get(route.node()), now);
             endBackoff(outboxesAside.get(route.node()), now);
-            for (Outbox lane : lanes.outboxesTo(route.node())) {
-                endBackoff(lane, now);
-            }
         }
         ringVersion = ring.version();
     }
@@ -236,9 +229,6 @@ public final class Appender implements Activity {
 
     /** When a queue changes connection a batch may overtake another. The node refuses it, and it is sent again. */
     private Outbox outboxFor(PartitionQueue queue) {
-        if (lanes.isCarrier(queue.hash)) {
-            return lanes.outboxFor(queue.hash, queue.node);
-        }
         boolean aside = pacers.isScouting(queue.hash);
         return outboxFor(queue.node, aside);
     }
@@ -325,11 +315,7 @@ public final class Appender implements Activity {
             }
         };
         if (watch == null) {
-            outbox.transport.send(
-                    outbox.node,
-                    outbox.isForCarriers ? flight.request() : flight.requestWithoutCarriers(),
-                    SILENCE_TIMEOUT_NANOS,
-                    reply);
+            outbox.transport.send(outbox.node, flight.request(), SILENCE_TIMEOUT_NANOS, reply);
         } else {
             watch.send(flight, reply);
         }
@@ -363,10 +349,6 @@ public final class Appender implements Activity {
                 batch.noteTime(clock.nanos(), clock.wallMillis());
             }
             endAttempt(batch, flight, error, error == Errors.NONE && result != null ? result.baseOffset() : -1);
-            if (AppendVerdict.of(error) == AppendVerdict.WRONG_CONNECTION) {
-                lanes.noteCarrier(queue.hash);
-                unqueue(queue::equals);
-            }
             boolean judged = AppendVerdict.of(error).judgesTheBatch();
             anyJudged |= judged && batch.sentAsFirst;
             if (batch.isStored() || (judged && batch.sentAsFirst)) {

@@ -2,7 +2,6 @@ package io.cleave.client.internal.append;
 
 import io.cleave.client.Attempt;
 import io.cleave.common.RelayTags;
-import io.cleave.common.Tags;
 import io.cleave.core.ring.PartitionRef;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +9,6 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
-import org.apache.kafka.common.protocol.types.RawTaggedField;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +27,6 @@ record InFlightRequest(
         List<Batch> batches) {
     private static final short ALL_ACKS = -1;
     private static final int TIMEOUT_MILLIS = 30_000;
-    private static final RawTaggedField NO_CARRIERS = new RawTaggedField(Tags.NO_CARRIERS, new byte[0]);
 
     ProduceRequestData request() {
         // A collection of exactly the right size rehashes itself at the last entry.
@@ -55,13 +52,6 @@ record InFlightRequest(
         if (via != null) {
             request.unknownTaggedFields().add(RelayTags.of(via.ticket()));
         }
-        return request;
-    }
-
-    /** For a connection on which nothing may wait for a carrier. */
-    ProduceRequestData requestWithoutCarriers() {
-        ProduceRequestData request = request();
-        request.unknownTaggedFields().add(NO_CARRIERS);
         return request;
     }
 

@@ -18,7 +18,6 @@ final class Outbox {
     final Transport transport;
     final int node;
     final RelayChoice relays;
-    final boolean isForCarriers;
     final OutageBackoff backoff = new OutageBackoff();
     private final ArrayDeque<PartitionQueue> queues = new ArrayDeque<>();
     private final RequestWindow window = new RequestWindow();
@@ -28,11 +27,6 @@ final class Outbox {
     private boolean direct = true;
 
     Outbox(Transport transport, int node, long clientSeed) {
-        this(transport, node, clientSeed, false);
-    }
-
-    Outbox(Transport transport, int node, long clientSeed, boolean isForCarriers) {
-        this.isForCarriers = isForCarriers;
         relays = new RelayChoice(clientSeed);
         this.transport = transport;
         this.node = node;

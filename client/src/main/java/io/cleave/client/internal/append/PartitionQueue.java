@@ -152,7 +152,7 @@ final class PartitionQueue {
             }
             case TOO_LARGE -> refusedForSize(batch, Objects.requireNonNullElse(batch.refusal, error.message()));
             case REJECTED, UNTRACEABLE -> giveUp(batch, Objects.requireNonNullElse(batch.refusal, error.message()));
-            case WRONG_NODE, WRONG_CONNECTION, TOO_MANY_PRODUCERS, DISK_FULL, UNKNOWN -> {}
+            case WRONG_NODE, TOO_MANY_PRODUCERS, DISK_FULL, UNKNOWN -> {}
         }
     }
 

@@ -11,7 +11,6 @@ import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.CarrierCursor;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.Topic;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +21,9 @@ import java.util.function.Consumer;
 
 /** An incarnation's work for the partitions of carriers that it serves, or has lately served. */
 public final class Carriers {
+    /** Beyond it, arriving batches stay as they came, in their requests' share of the memory. */
+    private static final long MAX_HEAP_BYTES = 32 << 20;
+
     private static final Courier.Kind<Carried.Errand, Carried.Reply> ERRANDS = new Courier.Kind<>(
             0,
             Carried.Errand::hash,
@@ -51,10 +53,7 @@ public final class Carriers {
         this.handler = handler;
         this.store = store;
         courier = new Courier<>(ERRANDS, state, environment);
-        divider = new Divider(
-                environment.background(),
-                environment.mailbox(),
-                arrival -> environment.batches().divide(arrival.append.batch(), arrival.carrier));
+        divider = new Divider(environment);
         reporter = new CarrierReporter(state, environment.network());
     }
 
@@ -90,16 +89,15 @@ public final class Carriers {
     /** Returns when to be called again. */
     public long step(long nowNanos) {
         long wakeAt = Long.MAX_VALUE;
-        Map<String, Long> heapBytes = busy.isEmpty() ? Map.of() : new HashMap<>();
+        long heapBytes = 0;
         if (!busy.isEmpty()) {
-            for (Map.Entry<Topic, Carrier> each : List.copyOf(busy.entrySet())) {
-                Carrier carrier = each.getValue();
+            for (Carrier carrier : List.copyOf(busy.values())) {
                 wakeAt = Math.min(wakeAt, carrier.step(nowNanos));
-                heapBytes.merge(each.getKey().name(), carrier.heapBytes(), Long::sum);
+                heapBytes += carrier.heapBytes();
             }
             busy.values().removeIf(Carrier::isIdle);
         }
-        divider.step(heapBytes);
+        divider.step(heapBytes < MAX_HEAP_BYTES);
         reporter.step(nowNanos);
         return Math.min(wakeAt, courier.step(nowNanos));
     }

@@ -46,7 +46,7 @@ public final class ProduceApi {
     public static final Refusal BACK_THROUGH_GATEWAY =
             new Refusal(Errors.FENCED_LEADER_EPOCH, "the producer itself must send this again; nothing was stored");
 
-    /** A carrier's answer may take long, and a connection is answered in order. Only a gateway or Cleave's client is told this. */
+    /** A carrier's answer may take long, and a connection is answered in order. Only a gateway is told this. */
     public static final Refusal NEEDS_OWN_CONNECTION = new Refusal(
             Errors.PREFERRED_LEADER_NOT_AVAILABLE,
             "send a carrier's batches over another connection; nothing was stored");

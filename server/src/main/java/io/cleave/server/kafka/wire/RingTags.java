@@ -20,8 +20,7 @@ public final class RingTags {
     public void note(List<RawTaggedField> fields) {
         for (RawTaggedField field : fields) {
             forStockProducers |= field.tag() == Tags.FOR_STOCK_PRODUCERS;
-            mustNotWaitForCarriers |=
-                    field.tag() == Tags.NO_CARRIERS || (field.tag() == Tags.FOR_STOCK_PRODUCERS && field.size() > 0);
+            mustNotWaitForCarriers |= field.tag() == Tags.FOR_STOCK_PRODUCERS && field.size() > 0;
             if (field.tag() == Tags.RING_VERSION) {
                 ringVersion = OptionalLong.of(versionIn(field));
             } else if (field.tag() == Tags.ROUTE_VERSION) {
