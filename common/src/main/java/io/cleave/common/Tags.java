@@ -125,6 +125,12 @@ public final class Tags {
      */
     public static final int REVOKED_TOKENS = 10_041;
 
+    /**
+     * In a gateway's DescribeCluster request, as two lines of text: the network in which its address is valid, and that address. In the
+     * response: the addresses that gateways have lately announced for that network, one to a line.
+     */
+    public static final int GATEWAYS = 10_060;
+
     /** With {@link #CLIENT_CONNECTION}: an id of the gateway's run, and when the connection began by its own clock, as 8 bytes each. */
     public static final int CLIENT_GATEWAY = 10_050;
 

@@ -77,7 +77,6 @@ final class ClientSession implements InnerGateway.Session {
     private static final int SMALL_RESPONSE_BYTES = 64 << 10;
 
     private final Upstreams upstreams;
-    private final SingleBroker broker;
     private final PauseDetector pauses;
     private final LateRequestGuard lateRequests;
 
@@ -113,11 +112,10 @@ final class ClientSession implements InnerGateway.Session {
     private @Nullable GroupRouter groups;
     private @Nullable StartingPoints starts;
 
-    ClientSession(Upstreams upstreams, SingleBroker broker, PauseDetector pauses, Sender sender) {
+    ClientSession(Upstreams upstreams, PauseDetector pauses, Sender sender) {
         this.sender = sender;
         this.pauses = pauses;
         this.upstreams = upstreams;
-        this.broker = broker;
         lateRequests = new LateRequestGuard(pauses);
         earliestArrivalNanos = pauses.earliestArrival(acceptedAtNanos);
     }
@@ -249,13 +247,20 @@ final class ClientSession implements InnerGateway.Session {
             case PRODUCE -> () -> produce(upstream, request);
             case FETCH -> () -> fetch(upstream, request);
             case LIST_OFFSETS -> () -> listOffsets(upstream, request);
-            case METADATA -> () -> metadata(upstream, request, wasPaused);
+            case METADATA ->
+                request.client().asksOnlyListedBrokers()
+                        ? () -> upstream.tier.afterRefreshing(() -> submit(
+                                upstream.queryEngine, request, () -> metadataUnlessEnded(upstream, request, wasPaused)))
+                        : () -> metadata(upstream, request, wasPaused);
             case DELETE_TOPICS -> () -> upstream.deletions.delete(deleter(), request);
             case DELETE_RECORDS -> () -> deleteRecords(forwarder(upstream), request, wasPaused);
             case DESCRIBE_CONFIGS -> () -> describeConfigs(forwarder(upstream), request);
-            case DESCRIBE_CLUSTER -> () -> describeCluster(forwarder(upstream), request);
+            case DESCRIBE_CLUSTER -> () -> describeCluster(upstream, request);
             case DESCRIBE_LOG_DIRS -> () -> describeLogDirs(forwarder(upstream), request);
-            case FIND_COORDINATOR -> () -> groups(upstream).findCoordinator(request);
+            case FIND_COORDINATOR ->
+                () -> groups(upstream)
+                        .findCoordinator(
+                                request, upstream.tier.brokerFor(request).id());
             case JOIN_GROUP -> () -> groups(upstream).join(request);
             case SYNC_GROUP -> () -> groups(upstream).sync(request);
             case HEARTBEAT -> () -> groups(upstream).heartbeat(request);
@@ -309,8 +314,10 @@ final class ClientSession implements InnerGateway.Session {
                         .telling((questions, answer) -> starts(upstream).told(request, questions, answer)));
     }
 
-    private void describeCluster(Forwarder forwarder, KafkaRequest request) {
-        forwarder.forward(
+    private void describeCluster(Upstream upstream, KafkaRequest request) {
+        SingleBroker broker = upstream.tier.brokerFor(request);
+        forward(
+                upstream,
                 request,
                 readIfSound(request, new DescribeClusterRequestData())
                         .onAnswer(response -> request.answer(broker.cluster(response))));
@@ -344,6 +351,14 @@ final class ClientSession implements InnerGateway.Session {
                         items -> forwarder.forwardUnlessLate(
                                 request, new DeleteRecordsCall(request, deletions, items), wasPaused)),
                 wasPaused);
+    }
+
+    private void metadataUnlessEnded(Upstream upstream, KafkaRequest request, BooleanSupplier wasPaused) {
+        if (request.hasLostItsClient()) {
+            request.answerNothing();
+        } else {
+            metadata(upstream, request, wasPaused);
+        }
     }
 
     private void metadata(Upstream upstream, KafkaRequest request, BooleanSupplier wasPaused) {
@@ -399,7 +414,7 @@ final class ClientSession implements InnerGateway.Session {
             forwarder(upstream).preferAnotherNode();
         }
         if (!ownerless.withhold(request, lacksPartitions, () -> metadata(upstream, request, wasPaused))) {
-            request.answer(broker.metadata(response));
+            request.answer(upstream.tier.brokerFor(request).metadata(response));
         }
     }
 
@@ -421,7 +436,7 @@ final class ClientSession implements InnerGateway.Session {
 
     private GroupRouter groups(Upstream upstream) {
         if (groups == null) {
-            groups = new GroupRouter(forwarder(upstream), upstream.waitingGroupBytes(), broker.address())
+            groups = new GroupRouter(forwarder(upstream), upstream.waitingGroupBytes(), upstream.address())
                     .noting(starts(upstream));
         }
         return groups;

@@ -34,7 +34,7 @@ public final class Gateway implements Monitored, AutoCloseable {
         this.options = options;
         // Half of what requests that arrive whole may take, so that those are still admitted.
         long crowdedBytes = options.limits().requestBytes() / 4;
-        sessions = new Sessions(options, PauseDetector.startedOn(pauseThread), crowdedBytes);
+        sessions = new Sessions(options, PauseDetector.startedOn(pauseThread), crowdedBytes, false);
         upstreams = sessions.upstreams;
         cluster = new ClusterProbe(sessions.queryThread, options.bootstrap());
         port = new KafkaPort(

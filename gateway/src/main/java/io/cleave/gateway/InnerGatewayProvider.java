@@ -15,6 +15,6 @@ public final class InnerGatewayProvider implements InnerGatewayFactory {
     public InnerGateway create(Address node, Optional<Keys> keys, Limits limits, PauseDetector pauses) {
         // Its clients wait for memory, as the node's own do. Giving up on a slow owner would make them store records
         // twice.
-        return new Sessions(new GatewayOptions(List.of(node), node, node, keys, limits), pauses, Long.MAX_VALUE);
+        return new Sessions(new GatewayOptions(List.of(node), node, node, keys, limits), pauses, Long.MAX_VALUE, true);
     }
 }

@@ -1,7 +1,6 @@
 package io.cleave.gateway;
 
 import io.cleave.core.ring.Address;
-import io.cleave.gateway.api.SingleBroker;
 import io.cleave.gateway.fetch.FetchMemory;
 import io.cleave.server.kafka.home.InnerGateway;
 import io.cleave.server.kafka.memory.MemoryPool;
@@ -28,14 +27,12 @@ final class Sessions implements InnerGateway {
     private final Senders senders = new Senders();
     private final PauseDetector pauses;
     private final MemoryPools budgets;
-    private final SingleBroker broker;
     final Upstreams upstreams;
 
     /** @param crowdedBytes when unanswered appends take more, those for a stalled owner fail at once */
-    Sessions(GatewayOptions options, PauseDetector pauses, long crowdedBytes) {
+    Sessions(GatewayOptions options, PauseDetector pauses, long crowdedBytes, boolean isInNode) {
         this.pauses = pauses;
         budgets = MemoryPools.of(options.limits());
-        broker = new SingleBroker(options.advertised());
         upstreams = new Upstreams(new Upstream.Shared(
                 options,
                 appendThread.next(),
@@ -46,12 +43,12 @@ final class Sessions implements InnerGateway {
                 crowdedBytes,
                 new MemoryPool(Runtime.getRuntime().maxMemory() / 8),
                 new FetchMemory(options.limits()),
-                broker));
+                isInNode));
     }
 
     @Override
     public Session newSession() {
-        return new ClientSession(upstreams, broker, pauses, senders.connected());
+        return new ClientSession(upstreams, pauses, senders.connected());
     }
 
     @Override

@@ -10,13 +10,14 @@ import io.cleave.core.access.Scope;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.Ring;
 import io.cleave.gateway.api.Deletions;
-import io.cleave.gateway.api.SingleBroker;
+import io.cleave.gateway.api.Tier;
 import io.cleave.gateway.api.TopicLists;
 import io.cleave.gateway.fetch.FetchMemory;
 import io.cleave.gateway.fetch.FetchRouter;
 import io.cleave.gateway.forward.Forwarder;
 import io.cleave.gateway.produce.AppendRouter;
 import io.cleave.server.audit.AuditLog;
+import io.cleave.server.kafka.api.GatewayRoll;
 import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.security.Principal;
@@ -57,6 +58,7 @@ final class Upstream implements ClientListener {
 
     final Deletions deletions;
     final TopicLists lists;
+    final Tier tier;
 
     /** The nodes check the token's scope, so here it stands only for its quota, its share of memory and its end. */
     final Principal principal;
@@ -79,7 +81,7 @@ final class Upstream implements ClientListener {
             long crowdedBytes,
             MemoryPool waitingGroupBytes,
             FetchMemory fetchMemory,
-            SingleBroker broker) {}
+            boolean isInNode) {}
 
     private final Shared shared;
 
@@ -109,10 +111,27 @@ final class Upstream implements ClientListener {
         appends = appendEngine.start(router);
         transactionalAppends = appendEngine.start(router);
         deletions = queryEngine.start(transport -> new Deletions(queryEngine, SystemClock.INSTANCE));
-        lists = new TopicLists(newForwarder(), shared.broker(), responses, this::onQueryThread, shared.listThread());
+        tier = new Tier(options.advertised(), newForwarder());
+        lists = new TopicLists(newForwarder(), tier::brokerFor, responses, this::onQueryThread, shared.listThread());
         appendEngine.stepSoon();
         queryEngine.stepSoon();
         shared.queryThread().schedule(this::warnIfNoRing, CONTACT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        if (!shared.isInNode()) {
+            announceUntilClosed();
+        }
+    }
+
+    private void announceUntilClosed() {
+        queryEngine.submit(
+                () -> {
+                    tier.announce();
+                    var unused = shared.queryThread()
+                            .schedule(
+                                    this::announceUntilClosed,
+                                    GatewayRoll.ANNOUNCED_EVERY.toMillis(),
+                                    TimeUnit.MILLISECONDS);
+                },
+                () -> {});
     }
 
     /** Only the nodes know its real name. */
@@ -145,6 +164,10 @@ final class Upstream implements ClientListener {
                     shared.options().bootstrap(),
                     CONTACT_TIMEOUT.toSeconds());
         }
+    }
+
+    Address address() {
+        return shared.options().advertised();
     }
 
     MemoryPool waitingGroupBytes() {

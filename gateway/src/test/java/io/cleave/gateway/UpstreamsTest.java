@@ -7,7 +7,6 @@ import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.RingUpdate;
 import io.cleave.core.ring.Route;
-import io.cleave.gateway.api.SingleBroker;
 import io.cleave.gateway.fetch.FetchMemory;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPool;
@@ -45,7 +44,7 @@ class UpstreamsTest {
                 Long.MAX_VALUE,
                 new MemoryPool(1),
                 new FetchMemory(Limits.SMALL),
-                new SingleBroker(FIRST)));
+                false));
         Upstream upstream = upstreams.acquire(Optional.empty());
         RingNews.tell(
                 upstream.queryEngine,

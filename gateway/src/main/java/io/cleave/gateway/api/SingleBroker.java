@@ -1,5 +1,6 @@
 package io.cleave.gateway.api;
 
+import com.google.common.hash.Hashing;
 import io.cleave.core.ring.Address;
 import io.cleave.gateway.forward.RawMessage;
 import java.io.ByteArrayOutputStream;
@@ -22,12 +23,32 @@ import org.apache.kafka.common.protocol.Readable;
 import org.apache.kafka.common.protocol.types.BoundField;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 
-/** Rewrites nodes' responses so that the gateway is the only broker, and the leader and coordinator of everything. */
-public record SingleBroker(Address address) {
-    /** Every gateway has this id, so that a client takes another gateway for the same broker at a new address. */
+/**
+ * Rewrites nodes' responses so that the gateway is the leader and coordinator of everything.
+ *
+ * @param others gateways that Metadata lists as brokers which lead nothing
+ */
+public record SingleBroker(Address address, int id, List<Address> others) {
+    /** Most clients are shown this id by every gateway, so that they take another one for the same broker at a new address. */
     public static final int ID = 1_000_000;
 
+    private static final int OWN_IDS = 1_000_000_000;
     private static final short FIRST_FLEXIBLE_METADATA = 9;
+
+    public SingleBroker(Address address) {
+        this(address, ID, List.of());
+    }
+
+    /** Gateways behind one load balancer have the same. */
+    static int ownIdOf(Address gateway) {
+        return ID
+                + 1
+                + Math.floorMod(
+                        Hashing.murmur3_128()
+                                .hashUnencodedChars(gateway.toString())
+                                .asLong(),
+                        OWN_IDS);
+    }
 
     /** Goes from bytes to bytes, since a list of all topics would take several times its size as objects. */
     public RawMessage metadata(RawMessage response) {
@@ -43,10 +64,11 @@ public record SingleBroker(Address address) {
             field.def.type.read(in);
             switch (field.def.name) {
                 case "brokers" -> {
-                    writeCount(1, out, version);
-                    write(broker(), out, version);
+                    writeCount(1 + others.size(), out, version);
+                    write(broker(id, address), out, version);
+                    others.forEach(other -> write(broker(ownIdOf(other), other), out, version));
                 }
-                case "controller_id" -> write(ByteBuffer.allocate(Integer.BYTES).putInt(0, ID), out);
+                case "controller_id" -> write(ByteBuffer.allocate(Integer.BYTES).putInt(0, id), out);
                 default -> write(in.slice(start, in.position() - start), out);
             }
         }
@@ -82,24 +104,24 @@ public record SingleBroker(Address address) {
     public DescribeClusterResponseData cluster(RawMessage response) {
         DescribeClusterResponseData cluster = response.parse(new DescribeClusterResponseData());
         if (cluster.errorCode() == Errors.NONE.code()) {
-            cluster.setControllerId(ID).brokers().clear();
+            cluster.setControllerId(id).brokers().clear();
             cluster.brokers()
                     .add(new DescribeClusterBroker()
-                            .setBrokerId(ID)
+                            .setBrokerId(id)
                             .setHost(address.host())
                             .setPort(address.port()));
         }
         return cluster;
     }
 
-    private MetadataResponseBroker broker() {
+    private static MetadataResponseBroker broker(int id, Address address) {
         return new MetadataResponseBroker()
-                .setNodeId(ID)
+                .setNodeId(id)
                 .setHost(address.host())
                 .setPort(address.port());
     }
 
-    private static void copyTopics(ByteBuffer in, ByteArrayOutputStream out, short version) {
+    private void copyTopics(ByteBuffer in, ByteArrayOutputStream out, short version) {
         Readable reader = new ByteBufferAccessor(in);
         int count = readCount(reader, version);
         writeCount(count, out, version);
@@ -108,25 +130,25 @@ public record SingleBroker(Address address) {
             if (isOutOfReach(topic)) {
                 topic.partitions().get(0).setLeaderEpoch(-1);
             } else {
-                topic.partitions().forEach(SingleBroker::lead);
+                topic.partitions().forEach(this::lead);
             }
             write(topic, out, version);
         }
     }
 
     /** Also while it has no owner: the gateway holds requests until there is one. Without an epoch, a move is no news. */
-    private static void lead(MetadataResponsePartition partition) {
+    private void lead(MetadataResponsePartition partition) {
         partition
                 .setErrorCode(Errors.NONE.code())
-                .setLeaderId(ID)
+                .setLeaderId(id)
                 .setLeaderEpoch(-1)
                 .setReplicaNodes(ledHere(partition.replicaNodes()))
                 .setIsrNodes(ledHere(partition.isrNodes()));
     }
 
     /** The other replicas stay, so that tools count the copies rightly. No client connects to a replica. */
-    private static List<Integer> ledHere(List<Integer> replicas) {
-        return Stream.concat(Stream.of(ID), replicas.stream().skip(1)).toList();
+    private List<Integer> ledHere(List<Integer> replicas) {
+        return Stream.concat(Stream.of(id), replicas.stream().skip(1)).toList();
     }
 
     private static int readCount(Readable reader, short version) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -25,7 +26,7 @@ public final class TopicLists {
     private static final RetryPolicy POLICY = new RetryPolicy(2, Duration.ofSeconds(3), RetryPolicy.TIMEOUT);
 
     private final Forwarder forwarder;
-    private final SingleBroker broker;
+    private final Function<KafkaRequest, SingleBroker> brokers;
     private final MemoryPool responses;
     private final Executor thread;
     private final Executor rewriter;
@@ -37,9 +38,13 @@ public final class TopicLists {
      * @param rewriter where a long list is rewritten without delaying fetches
      */
     public TopicLists(
-            Forwarder forwarder, SingleBroker broker, MemoryPool responses, Executor thread, Executor rewriter) {
+            Forwarder forwarder,
+            Function<KafkaRequest, SingleBroker> brokers,
+            MemoryPool responses,
+            Executor thread,
+            Executor rewriter) {
         this.forwarder = forwarder;
-        this.broker = broker;
+        this.brokers = brokers;
         this.responses = responses;
         this.thread = thread;
         this.rewriter = rewriter;
@@ -58,15 +63,16 @@ public final class TopicLists {
             return;
         }
         KafkaRequest first = waiting.get(0);
-        Predicate<KafkaRequest> sharesTheList = request -> request.version() == first.version();
-        Queue<KafkaRequest> askers =
-                new ArrayDeque<>(waiting.stream().filter(sharesTheList).toList());
-        waiting.removeIf(sharesTheList);
+        SingleBroker broker = brokers.apply(first);
+        Predicate<KafkaRequest> sharesTheList = request ->
+                request.version() == first.version() && brokers.apply(request).equals(broker);
+        Queue<KafkaRequest> askers = new ArrayDeque<>();
+        waiting.removeIf(request -> (request.equals(first) || sharesTheList.test(request)) && askers.add(request));
         long startedAtNanos = System.nanoTime();
         forwarder.forward(
                 first,
                 VerbatimCall.toAnyNode(first, POLICY)
-                        .onAnswer(response -> rewrite(response, askers))
+                        .onAnswer(response -> rewrite(response, broker, askers))
                         .onFailure(() -> failed(askers, startedAtNanos)));
     }
 
@@ -78,7 +84,7 @@ public final class TopicLists {
         refuse(askers);
     }
 
-    private void rewrite(RawMessage response, Queue<KafkaRequest> askers) {
+    private void rewrite(RawMessage response, SingleBroker broker, Queue<KafkaRequest> askers) {
         CompletableFuture<?> unused = CompletableFuture.supplyAsync(() -> broker.metadata(response), rewriter)
                 .whenCompleteAsync(
                         (list, failure) -> {

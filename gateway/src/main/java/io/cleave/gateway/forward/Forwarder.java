@@ -86,7 +86,11 @@ public final class Forwarder implements Activity {
 
     /** Runs {@code send} on this thread, once it is the turn of a request whose answer may be huge. */
     public void inTurn(KafkaRequest request, Runnable send) {
-        CompletableFuture<Void> turn = request.memory().awaitTurn();
+        after(request, request.memory().awaitTurn(), send);
+    }
+
+    /** Runs {@code send} on this thread, at once if it needn't wait. */
+    public void after(KafkaRequest request, CompletableFuture<?> turn, Runnable send) {
         if (turn.isDone()) {
             send.run();
         } else {

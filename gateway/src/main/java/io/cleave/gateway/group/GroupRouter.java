@@ -2,7 +2,6 @@ package io.cleave.gateway.group;
 
 import io.cleave.core.group.GroupIds;
 import io.cleave.core.ring.Address;
-import io.cleave.gateway.api.SingleBroker;
 import io.cleave.gateway.forward.Call;
 import io.cleave.gateway.forward.Forwarder;
 import io.cleave.gateway.forward.RawMessage;
@@ -85,8 +84,8 @@ public final class GroupRouter {
         return this;
     }
 
-    public void findCoordinator(KafkaRequest request) {
-        var self = new FindCoordinatorApi.Location(SingleBroker.ID, gateway);
+    public void findCoordinator(KafkaRequest request, int gatewayId) {
+        var self = new FindCoordinatorApi.Location(gatewayId, gateway);
         if (FindCoordinatorApi.isForTransactions(request)) {
             forwarder.forward(
                     request,
@@ -152,7 +151,7 @@ public final class GroupRouter {
         if (!asked.memberId().isEmpty()) {
             startsFor(request).ifPresent(own -> own.heardFrom(senderOf(asked)));
         }
-        repeats.admit(request, asked).ifPresent(expectRepeat -> commit(request, asked, expectRepeat));
+        repeats.admit(request, asked).ifPresent(admission -> commit(request, asked, admission));
     }
 
     public void listAll(KafkaRequest request) {
@@ -268,7 +267,8 @@ public final class GroupRouter {
         });
     }
 
-    private void commit(KafkaRequest request, OffsetCommitRequestData asked, Runnable expectRepeat) {
+    private void commit(KafkaRequest request, OffsetCommitRequestData asked, RepeatedCommits.Admission admission) {
+        Runnable expectRepeat = admission.expectRepeat();
         String group = asked.groupId();
         boolean isMember = !asked.memberId().isEmpty();
         Consumer<RawMessage> answer = response -> {
@@ -285,14 +285,27 @@ public final class GroupRouter {
             }
         };
         if (!isMember) {
-            line.add(atMostOnce(request, group, GroupRouter::isRefusedCommit, answer, () -> {
-                expectRepeat.run();
-                request.answer(RepeatedCommits.answerTo(
-                        request.parse(new OffsetCommitRequestData()), Errors.REQUEST_TIMED_OUT));
-            }));
+            line.add(ifItStands(
+                    request, admission, atMostOnce(request, group, GroupRouter::isRefusedCommit, answer, () -> {
+                        expectRepeat.run();
+                        request.answer(RepeatedCommits.answerTo(
+                                request.parse(new OffsetCommitRequestData()), Errors.REQUEST_TIMED_OUT));
+                    })));
             return;
         }
         EarlierAttempts earlier = new EarlierAttempts();
+        RequestLine.Persistent persistent =
+                persistently(request, group, GroupRouter::isRefusedCommit, earlier::mayBeStored, last -> {
+                    RawMessage response = earlier.answerToCommit(last);
+                    if (commitHas(response, Errors.REQUEST_TIMED_OUT.code())) {
+                        expectRepeat.run();
+                    }
+                    answer.accept(response);
+                });
+        if (!admission.stands().getNow(false)) {
+            line.add(ifItStands(request, admission, persistent));
+            return;
+        }
         line.addCommit(
                 outcome -> forwarder.forward(
                         request,
@@ -309,13 +322,19 @@ public final class GroupRouter {
                                                     : Optional.of(() -> answer.accept(response)));
                                 })
                                 .onFailure(() -> outcome.accept(Optional.empty()))),
-                persistently(request, group, GroupRouter::isRefusedCommit, earlier::mayBeStored, last -> {
-                    RawMessage response = earlier.answerToCommit(last);
-                    if (commitHas(response, Errors.REQUEST_TIMED_OUT.code())) {
-                        expectRepeat.run();
-                    }
-                    answer.accept(response);
-                }));
+                persistent);
+    }
+
+    private RequestLine.Persistent ifItStands(
+            KafkaRequest request, RepeatedCommits.Admission admission, RequestLine.Persistent commit) {
+        return done -> forwarder.after(request, admission.stands(), () -> {
+            if (admission.stands().join()) {
+                commit.send(done);
+            } else {
+                RepeatedCommits.refuse(request, request.parse(new OffsetCommitRequestData()));
+                done.run();
+            }
+        });
     }
 
     /** It follows the ring after a refusal, but ends with the first attempt that goes unanswered. */

@@ -18,6 +18,7 @@ import io.cleave.core.transaction.TransactionBroker;
 import io.cleave.server.config.Setting;
 import io.cleave.server.context.ProcessContext;
 import io.cleave.server.kafka.admin.AdminApis;
+import io.cleave.server.kafka.api.GatewayRoll;
 import io.cleave.server.kafka.api.ListOffsetsApi;
 import io.cleave.server.kafka.api.MetadataApi;
 import io.cleave.server.kafka.api.OwnerlessTopics;
@@ -105,6 +106,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     private final PauseDetector pauses = PauseDetector.startedOn(pauseThread);
     private final Watches watches = new Watches();
     private final Senders senders = new Senders();
+    private final GatewayRoll gateways = new GatewayRoll();
     private final Supplier<Table> tables;
     private final TopicDirectory directory;
     private final Controller controller;
@@ -324,7 +326,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                 case ALTER_CONFIGS, INCREMENTAL_ALTER_CONFIGS -> () -> admin.alterConfigs(request, thread);
                 case DELETE_RECORDS -> () -> admin.deleteRecords(request, thread);
                 case DESCRIBE_CONFIGS -> () -> admin.describeConfigs(request, thread);
-                case DESCRIBE_CLUSTER -> () -> admin.describeCluster(request);
+                case DESCRIBE_CLUSTER -> () -> gateways.handle(request, () -> admin.describeCluster(request));
                 case DESCRIBE_LOG_DIRS -> () -> admin.describeLogDirs(request, thread);
                 case INIT_PRODUCER_ID -> () -> transactions.initProducerId(request);
                 case ADD_PARTITIONS_TO_TXN -> () -> transactions.addPartitions(request);

@@ -133,6 +133,18 @@ public final class Client {
         return isLibrdkafka();
     }
 
+    /** Once it has had metadata, it never returns to its bootstrap list. It keeps a connection whose broker changes its address. */
+    public boolean asksOnlyListedBrokers() {
+        return request == ApiKeys.METADATA
+                && (shown.namesKafkaPython
+                        || (shown.software == Software.UNNAMED && version <= 1 && !looksLikeSarama()));
+    }
+
+    /** When a broker's address changes, it loses the earlier one even from its bootstrap list. */
+    public boolean mayForgetAnAddressThatChanges() {
+        return isLibrdkafka() || (shown.software == Software.UNKNOWN && !shown.namesKafkaPython);
+    }
+
     /** It goes on dialling its group's last coordinator, even a dead one, unless metadata gives that a new address. */
     public boolean needsEvictedNodesListed() {
         return mayKnowStandIns() && looksLikeSarama();

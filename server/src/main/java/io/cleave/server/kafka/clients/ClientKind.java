@@ -23,6 +23,7 @@ public final class ClientKind {
             ApiKeys.OFFSET_COMMIT);
 
     volatile Client.Software software = Client.Software.UNNAMED;
+    volatile boolean namesKafkaPython;
     volatile boolean hasOldestGreeting;
 
     /** Those of kafkajs and Sarama 1.22. */
@@ -45,6 +46,7 @@ public final class ClientKind {
     public void noteSoftware(String name) {
         if (!name.isEmpty()) {
             software = Client.Software.named(name);
+            namesKafkaPython = name.equals("kafka-python");
         }
     }
 

@@ -58,8 +58,8 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits re
     CompletableFuture<Runnable> prepareCommit(KafkaRequest request) {
         OffsetCommitRequestData asked = request.parse(new OffsetCommitRequestData());
         Entries.hold(request, asked.topics(), topic -> topic.partitions());
-        Optional<Runnable> expectRepeat = repeats.admit(request, asked);
-        if (expectRepeat.isEmpty()) {
+        Optional<RepeatedCommits.Admission> admission = repeats.admit(request, asked);
+        if (admission.isEmpty()) {
             return CompletableFuture.completedFuture(() -> {});
         }
         OffsetCommitResponseData response = new OffsetCommitResponseData();
@@ -82,10 +82,13 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits re
         }
         var sender = sender(asked.memberId(), asked.groupInstanceId(), asked.generationIdOrMemberEpoch());
         return offsets.prepare(
-                calls,
-                directory,
-                expectRepeat.get(),
-                found -> new GroupRequest.CommitOffsets(asked.groupId(), sender, found));
+                        calls,
+                        directory,
+                        admission.get().expectRepeat(),
+                        found -> new GroupRequest.CommitOffsets(asked.groupId(), sender, found))
+                .thenCombine(
+                        admission.get().stands(),
+                        (step, stands) -> stands ? step : () -> RepeatedCommits.refuse(request, asked));
     }
 
     /** The same for TxnOffsetCommit. */

@@ -12,7 +12,9 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
@@ -35,6 +37,7 @@ class RepeatedCommitsTest implements ConnectionHandler {
     private final EmbeddedChannel channel = new EmbeddedChannel();
     private final RepeatedCommits repeats = new RepeatedCommits();
     private final Connection connection;
+    private final Queue<RequestHeader> unanswered = new ArrayDeque<>();
     private String software = "librdkafka";
     private String group = "g";
     private String member = "member";
@@ -154,7 +157,36 @@ class RepeatedCommitsTest implements ConnectionHandler {
         assertThat(List.of(commit(20), commit(21))).containsExactly(REBALANCE_IN_PROGRESS, NONE);
     }
 
-    /** The commit of 20 was lost with the earlier connection. Its repeat is the same request as a new commit of 20. */
+    @Test
+    void aRewindIsNotConfirmedIfARepeatIsRightBehindIt() {
+        correlationId = AFTER_AN_EARLIER_CONNECTION;
+        send(0, 5);
+        send(1, 7);
+        channel.advanceTimeBy(100, TimeUnit.MILLISECONDS);
+        send(0, 20);
+
+        assertThat(List.of(nextAnswer(), nextAnswer(), nextAnswer()))
+                .containsExactly(REBALANCE_IN_PROGRESS, NONE, NONE);
+    }
+
+    @Test
+    void aStallAfterReconnectingDoesNotUseUpTheGuard() {
+        connection.clientKind().note(ApiKeys.API_VERSIONS, (short) 3, AFTER_AN_EARLIER_CONNECTION, connection.nanos());
+        channel.advanceTimeBy(RepeatedCommits.AFTER_RECONNECTING.toSeconds() + 1, TimeUnit.SECONDS);
+
+        assertThat(List.of(commit(25), commit(17))).containsExactly(NONE, REBALANCE_IN_PROGRESS);
+    }
+
+    @Test
+    void aRepeatThatThereWasNoRoomToAwaitUndoesNoYoungerCommit() {
+        for (int offset = 0; offset <= RepeatedCommits.MAX_AWAITED; offset++) {
+            isToldToTryAgain(offset);
+        }
+
+        assertThat(List.of(commit(1000), commit(0))).containsExactly(NONE, REBALANCE_IN_PROGRESS);
+    }
+
+    /** The commit of 20 was lost with the earlier connection, and the client waits for over a second before it repeats one. Its repeat is the same request as a new commit of 20. */
     @Test
     void afterReconnectingAHigherCommitIsTakenForProgressEvenAfterARewind() {
         correlationId = AFTER_AN_EARLIER_CONNECTION;
@@ -176,6 +208,11 @@ class RepeatedCommitsTest implements ConnectionHandler {
     }
 
     private Errors commit(int partition, long offset) {
+        send(partition, offset);
+        return nextAnswer();
+    }
+
+    private void send(int partition, long offset) {
         var position =
                 new OffsetCommitRequestPartition().setPartitionIndex(partition).setCommittedOffset(offset);
         var commit = new OffsetCommitRequestData()
@@ -186,7 +223,17 @@ class RepeatedCommitsTest implements ConnectionHandler {
         RequestHeader header = new RequestHeader(ApiKeys.OFFSET_COMMIT, VERSION, "test", correlationId++);
         ByteBuffer body = RequestUtils.serialize(header.data(), header.headerVersion(), commit, VERSION);
         channel.writeInbound(Unpooled.buffer().writeInt(body.remaining()).writeBytes(body));
+        unanswered.add(header);
+    }
+
+    private Errors nextAnswer() {
+        RequestHeader header = unanswered.remove();
         channel.runPendingTasks();
+        if (channel.outboundMessages().isEmpty()) {
+            channel.advanceTimeBy(RepeatedCommits.FIRST_COMMITS_WAIT.toNanos(), TimeUnit.NANOSECONDS);
+            channel.runPendingTasks();
+            channel.runPendingTasks();
+        }
         ByteBuf frame = channel.readOutbound();
         ByteBuffer response = ByteBuffer.wrap(ByteBufUtil.getBytes(frame.skipBytes(Integer.BYTES)));
         frame.release();
@@ -201,17 +248,22 @@ class RepeatedCommitsTest implements ConnectionHandler {
     public void handle(KafkaRequest request) {
         request.connection.noteSoftware(software);
         OffsetCommitRequestData commit = request.parse(new OffsetCommitRequestData());
-        repeats.admit(request, commit).ifPresent(expectRepeat -> {
-            if (groupsAnswer == NONE) {
-                stored = commit.topics().get(0).partitions().get(0).committedOffset();
-            } else {
-                expectRepeat.run();
-            }
-            var answer = new OffsetCommitResponsePartition().setErrorCode(groupsAnswer.code());
-            request.answer(new OffsetCommitResponseData()
-                    .setTopics(
-                            List.of(new OffsetCommitResponseTopic().setName("t").setPartitions(List.of(answer)))));
-        });
+        repeats.admit(request, commit)
+                .ifPresent(admission -> request.after(admission.stands(), Runnable::run, () -> {
+                    if (!admission.stands().join()) {
+                        RepeatedCommits.refuse(request, commit);
+                        return;
+                    }
+                    if (groupsAnswer == NONE) {
+                        stored = commit.topics().get(0).partitions().get(0).committedOffset();
+                    } else {
+                        admission.expectRepeat().run();
+                    }
+                    var answer = new OffsetCommitResponsePartition().setErrorCode(groupsAnswer.code());
+                    request.answer(new OffsetCommitResponseData()
+                            .setTopics(List.of(
+                                    new OffsetCommitResponseTopic().setName("t").setPartitions(List.of(answer)))));
+                }));
     }
 
     @Override
