@@ -7,6 +7,7 @@ import io.cleave.gateway.forward.Forwarder;
 import io.cleave.gateway.forward.RawMessage;
 import io.cleave.gateway.forward.RetryPolicy;
 import io.cleave.gateway.forward.VerbatimCall;
+import io.cleave.server.kafka.group.CommitPace;
 import io.cleave.server.kafka.group.FindCoordinatorApi;
 import io.cleave.server.kafka.group.OffsetDeleteRequest;
 import io.cleave.server.kafka.memory.MemoryPool;
@@ -272,6 +273,11 @@ public final class GroupRouter {
         String group = asked.groupId();
         boolean isMember = !asked.memberId().isEmpty();
         Consumer<RawMessage> answer = response -> {
+            if (commitHas(response, CommitPace.OVER_THE_RATE.code())) {
+                request.answer(RepeatedCommits.answerTo(
+                        request.parse(new OffsetCommitRequestData()), CommitPace.refusalFor(request)));
+                return;
+            }
             if (commitHas(response, Errors.COORDINATOR_LOAD_IN_PROGRESS.code())) {
                 expectRepeat.run();
             }

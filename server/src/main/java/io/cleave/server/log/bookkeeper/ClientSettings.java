@@ -38,7 +38,7 @@ final class ClientSettings {
         settings.setClientConnectTimeoutMillis(2_000);
         // If all bookies are registered but none can be reached, it would otherwise swap them in a tight loop for ever.
         settings.setMaxAllowedEnsembleChanges(16);
-        // By default a silent bookie costs a read two seconds, and a recovery that much for each entry.
+        // By default a silent bookie costs a recovery two seconds for each entry. Other reads go by CopyReads.
         settings.setFirstSpeculativeReadTimeout(100);
         settings.setMaxSpeculativeReadTimeout(400);
         settings.setRecoveryReadBatchSize(16);

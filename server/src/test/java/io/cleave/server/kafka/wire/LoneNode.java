@@ -28,6 +28,7 @@ import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.settings.SettingsEdit;
 import io.cleave.core.topic.settings.TopicSetting;
+import io.cleave.core.topic.settings.TopicSettings;
 import io.cleave.server.kafka.admin.AdminApis;
 import io.cleave.server.kafka.api.CoordinatorApis;
 import io.cleave.server.kafka.api.ListOffsetsApi;
@@ -202,6 +203,13 @@ final class LoneNode implements ConnectionHandler, Clock {
             }
             pass(Duration.ofMillis(20));
         }
+    }
+
+    TopicSettings settingsOf(String topic) {
+        List<TopicResult> results = new ArrayList<>();
+        node.manage(List.of(TopicOrder.of(TopicAction.CHECK, PartitionRef.named(topic))), results::addAll);
+        pass(Duration.ofMillis(100));
+        return results.get(0).settings();
     }
 
     long endOf(String topic) {
