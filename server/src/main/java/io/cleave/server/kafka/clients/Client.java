@@ -1,6 +1,7 @@
 package io.cleave.server.kafka.clients;
 
 import io.cleave.core.Release;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiKeys;
 
@@ -99,6 +100,18 @@ public final class Client {
     /** Its retries may be cut into other batches than the first attempt. What looks like that from kafkajs is other records. */
     public boolean rebatchesRetries() {
         return looksLikeSarama();
+    }
+
+    /** On the I/O thread, for a batch without sequence numbers. */
+    public void notePlainBatch(long ringVersion) {
+        if (shown.leaderChanges.isEmpty() && (isLibrdkafka() || shown.software == Software.UNKNOWN)) {
+            shown.leaderChanges = Optional.of(new LeaderChanges(ringVersion));
+        }
+    }
+
+    /** Empty unless it may send to a new leader ahead of batches that the former one has yet to refuse. */
+    public Optional<LeaderChanges> leaderChanges() {
+        return shown.leaderChanges;
     }
 
     // Fetches

@@ -1,6 +1,7 @@
 package io.cleave.server.kafka.clients;
 
 import java.util.EnumSet;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -33,6 +34,7 @@ public final class ClientKind {
     volatile short syncVersion = -1;
     volatile short offsetFetchVersion = -1;
     volatile boolean producer;
+    volatile Optional<LeaderChanges> leaderChanges = Optional.empty();
     volatile boolean onlyAdministers = true;
     volatile boolean endFollowsAnAddition;
     volatile OptionalLong reconnectedAtNanos = OptionalLong.empty();

@@ -212,6 +212,9 @@ public final class ProduceApi {
             if (awaited.isEmpty()) {
                 answerAsOwner(List.of());
             } else if (ticket == null) {
+                if (clientsKind.resumes() && checker.accepted().get(0).producer() == Append.NO_PRODUCER) {
+                    request.client().notePlainBatch(tables.get().ringVersion());
+                }
                 SlicedAppends.append(
                         broker, request, adjustedToKinds(checker.accepted()), acks != 0, this::answerOnceCompared);
             } else {
@@ -400,7 +403,7 @@ public final class ProduceApi {
         }
 
         private void hintAtLeader(int place, long hash) {
-            if (request.version() >= 10) {
+            if (request.version() >= 10 && request.client().leaderChanges().isEmpty()) {
                 destinations
                         .leaderElsewhere(hash)
                         .ifPresent(leader -> response.hintAtLeader(
