@@ -14,7 +14,6 @@ import io.cleave.gateway.api.SingleBroker;
 import io.cleave.gateway.fetch.FetchRouter;
 import io.cleave.gateway.forward.Call;
 import io.cleave.gateway.forward.Forwarder;
-import io.cleave.gateway.forward.RawMessage;
 import io.cleave.gateway.forward.RetryPolicy;
 import io.cleave.gateway.forward.VerbatimCall;
 import io.cleave.gateway.group.GroupRouter;
@@ -27,8 +26,6 @@ import io.cleave.gateway.produce.PlainOrder;
 import io.cleave.server.kafka.admin.AdminApis;
 import io.cleave.server.kafka.admin.RecordDeletions;
 import io.cleave.server.kafka.api.CoordinatorApis;
-import io.cleave.server.kafka.api.MetadataApi;
-import io.cleave.server.kafka.api.OwnerlessTopics;
 import io.cleave.server.kafka.home.InnerGateway;
 import io.cleave.server.kafka.order.Sender;
 import io.cleave.server.kafka.order.TopicTurns;
@@ -41,40 +38,21 @@ import io.cleave.server.kafka.wire.Retirable;
 import io.cleave.server.process.PauseDetector;
 import io.cleave.server.security.Throttles;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
-import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** Decides where each request of one client's connection goes. A new Kafka API gets its case in {@link #routeOf}. */
 final class ClientSession implements InnerGateway.Session {
     /** A node tries for up to 10 s to reach a topic's owner. */
     private static final RetryPolicy CHANGE = RetryPolicy.atMostOnce(Duration.ofSeconds(12));
-
-    /** A node waits for up to 4 s for a topic's owner. */
-    private static final RetryPolicy AUTO_CREATION = RetryPolicy.atMostOnce(Duration.ofSeconds(5));
-
-    /** A node can say more of a topic whose owner is away if the request would create it. */
-    private static final Set<Errors> MAY_NEED_CREATION =
-            Set.of(Errors.UNKNOWN_TOPIC_OR_PARTITION, Errors.LEADER_NOT_AVAILABLE);
-
-    private static final short FIRST_METADATA_WITH_OPTIONAL_CREATION = 4;
-
-    /** Metadata about topics of one partition is less than so many times the size of its request. */
-    private static final int METADATA_GROWTH = 16;
-
-    private static final int SMALL_RESPONSE_BYTES = 64 << 10;
 
     private final Upstreams upstreams;
     private final PauseDetector pauses;
@@ -103,13 +81,11 @@ final class ClientSession implements InnerGateway.Session {
     private boolean hasAppended;
     private boolean justFetched;
 
-    /** For the query thread. */
-    private final OwnerlessTopics ownerless = new OwnerlessTopics();
-
     // These belong to the query thread. Each has connections of its own, so they are made only when needed.
     private @Nullable Forwarder forwarder;
     private @Nullable FetchRouter fetches;
     private @Nullable GroupRouter groups;
+    private @Nullable MetadataRouter metadata;
     private @Nullable StartingPoints starts;
 
     ClientSession(Upstreams upstreams, PauseDetector pauses, Sender sender) {
@@ -249,11 +225,7 @@ final class ClientSession implements InnerGateway.Session {
             case PRODUCE -> () -> produce(upstream, request);
             case FETCH -> () -> fetch(upstream, request);
             case LIST_OFFSETS -> () -> listOffsets(upstream, request);
-            case METADATA ->
-                request.client().asksOnlyListedBrokers()
-                        ? () -> upstream.tier.afterRefreshing(() -> submit(
-                                upstream.queryEngine, request, () -> metadataUnlessEnded(upstream, request, wasPaused)))
-                        : () -> metadata(upstream, request, wasPaused);
+            case METADATA -> () -> metadata(upstream).handle(request, wasPaused);
             case DELETE_TOPICS -> () -> upstream.deletions.delete(deleter(), request);
             case DELETE_RECORDS -> () -> deleteRecords(forwarder(upstream), request, wasPaused);
             case DESCRIBE_CONFIGS -> () -> describeConfigs(forwarder(upstream), request);
@@ -355,71 +327,6 @@ final class ClientSession implements InnerGateway.Session {
                 wasPaused);
     }
 
-    private void metadataUnlessEnded(Upstream upstream, KafkaRequest request, BooleanSupplier wasPaused) {
-        if (request.hasLostItsClient()) {
-            request.answerNothing();
-        } else {
-            metadata(upstream, request, wasPaused);
-        }
-    }
-
-    private void metadata(Upstream upstream, KafkaRequest request, BooleanSupplier wasPaused) {
-        MetadataRequestData asked = MetadataApi.parse(request);
-        if (asked.topics() == null || (request.version() == 0 && asked.topics().isEmpty())) {
-            upstream.lists.list(request);
-            return;
-        }
-        // A ring passes through unchanged, so Cleave's own client goes on to talk to the nodes.
-        Consumer<RawMessage> pass = response -> passMetadata(upstream, request, wasPaused, response);
-        VerbatimCall read = VerbatimCall.toAnyNode(request, RetryPolicy.READ).onAnswer(pass);
-        if (!asked.allowAutoTopicCreation() || asked.topics().isEmpty()) {
-            forward(upstream, request, read);
-            return;
-        }
-        boolean mayBeLate = lateRequests.mayBeLate(request);
-        boolean isOld = request.version() < FIRST_METADATA_WITH_OPTIONAL_CREATION;
-        if (isOld && mayBeLate) {
-            request.hangUp(LateRequestGuard.REASON);
-            return;
-        }
-        // A read may be repeated freely and a creation may not, so it first asks whether there is anything to create.
-        short version = isOld ? FIRST_METADATA_WITH_OPTIONAL_CREATION : request.version();
-        read.withBody(RawMessage.of(asked.setAllowAutoTopicCreation(false), version))
-                .onAnswer(found -> {
-                    VerbatimCall creation =
-                            VerbatimCall.toAnyNode(request, AUTO_CREATION).onAnswer(pass);
-                    if (isOld) {
-                        forwarder(upstream).forwardUnlessLate(request, creation, wasPaused);
-                    } else if (mayBeLate || Collections.disjoint(SingleBroker.topicErrors(found), MAY_NEED_CREATION)) {
-                        pass.accept(found);
-                    } else {
-                        // A client that still wants a missing topic asks again.
-                        forwarder(upstream)
-                                .forwardUnlessLate(request, creation.onFailure(() -> pass.accept(found)), wasPaused);
-                    }
-                });
-        forward(upstream, request, read);
-    }
-
-    /** A small request about topics with many partitions has a huge response, and it is too late to wait for memory. */
-    private void passMetadata(Upstream upstream, KafkaRequest request, BooleanSupplier wasPaused, RawMessage response) {
-        long unpaidBytes = response.body().remaining()
-                - (long) METADATA_GROWTH * request.body().remaining();
-        if (unpaidBytes > SMALL_RESPONSE_BYTES && upstream.isOutOfResponseMemory()) {
-            request.hangUp("there is no memory for its metadata just now");
-            return;
-        }
-        Set<Errors> errors = SingleBroker.topicErrors(response);
-        boolean lacksPartitions = errors.contains(Errors.LEADER_NOT_AVAILABLE);
-        if (lacksPartitions || errors.contains(Errors.REPLICA_NOT_AVAILABLE)) {
-            // Perhaps only that node can't reach the owner.
-            forwarder(upstream).preferAnotherNode();
-        }
-        if (!ownerless.withhold(request, lacksPartitions, () -> metadata(upstream, request, wasPaused))) {
-            request.answer(upstream.tier.brokerFor(request).metadata(response));
-        }
-    }
-
     private void forward(Upstream upstream, KafkaRequest request, Call<?> call) {
         forwarder(upstream).forward(request, call);
     }
@@ -434,6 +341,13 @@ final class ClientSession implements InnerGateway.Session {
             forwarder.actFor(deleter().guest());
         }
         return forwarder;
+    }
+
+    private MetadataRouter metadata(Upstream upstream) {
+        if (metadata == null) {
+            metadata = new MetadataRouter(upstream, forwarder(upstream), lateRequests);
+        }
+        return metadata;
     }
 
     private GroupRouter groups(Upstream upstream) {
