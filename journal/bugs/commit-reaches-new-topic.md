@@ -1,6 +1,6 @@
 # A commit for a deleted topic made its group skip a new topic's records
 
-Status: settled.
+Status: open.
 
 **Who found it.** An independent reader of the documents, which admitted it.
 
@@ -22,4 +22,8 @@ and it must store both commits or refuse both. We looked for ways to narrow that
 
 **The tests.** `LateChangeIT.aLateCommitSkipsNoRecordsOfANewTopic` shows the fix, and `LateGroupChangesTest.aConnectionFromAfterTheDeletionMayCommitAnyOffset` shows what is left.
 
-**How it was settled.** Java's consumer commits its old position on a real Kafka 4.4 too, as `RecordsOracleIT` [shows](../playing-against-kafka.md). So the rest is [documented as the clients' behaviour](../../docs/reference/client-faults.md#a-topic-that-is-made-anew).
+**On Kafka.** Java's consumer commits its old position on a real Kafka 4.4 too, as `RecordsOracleIT` [shows](../playing-against-kafka.md). So the rest is [documented as the clients' behaviour](../../docs/reference/client-faults.md#a-topic-that-is-made-anew).
+
+It is still a broken promise, although no split or move sets it off.
+
+Known issue: A consumer that is paused or cut off while its topic is deleted, created again and written past its position skips the new topic's first records, and commits that. Its requests are those of one that has sought there. Stop a topic's consumers before you use its name again.

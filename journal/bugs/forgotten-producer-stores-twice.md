@@ -1,6 +1,6 @@
 # A retry is stored twice once its topic has forgotten the producer
 
-Status: settled.
+Status: partly fixed.
 
 **Who found it.** We did, by reasoning, when [topics began to forget producers](../producers.md).
 
@@ -12,7 +12,7 @@ A fatal refusal would stop every producer that had been idle for that long. A fi
 
 **The test.** `TopicTest.aForgottenProducerThatRenumbersItsRetryHasItStoredAgain`.
 
-**How it was settled.** A real Kafka 4.4 stores the retry again once its `producer.id.expiration.ms` has passed, as `KafkaFaultsIT` [shows](../playing-against-kafka.md). So it is [documented as behaviour](../../docs/reference/client-faults.md#producers), and the tests assert it. Cleave forgets sooner than Kafka's day only above 5,000 producers in one topic, where Kafka's memory has no bound.
+**On Kafka.** A real Kafka 4.4 stores the retry again once its `producer.id.expiration.ms` has passed, as `KafkaFaultsIT` [shows](../playing-against-kafka.md). So it is [documented as behaviour](../../docs/reference/client-faults.md#producers), and the tests assert it. Cleave forgets sooner than Kafka's day only above 5,000 producers in one topic, where Kafka's memory has no bound.
 
 **In a crowd the retry is now refused.** Independent testing pointed out that ten minutes is worse than Kafka's day. A final refusal needn't stop every idle producer, since a retry keeps its timestamps: only a batch that is as old as a forgotten write can be one.
 That would also refuse each newcomer that writes old timestamps, so a producer's id now has the minute of its making in 16 of its bits (`ProducerIds`). Nothing new is stored.
@@ -20,3 +20,5 @@ Remembering everybody for a day was rejected, because a topic would then take on
 
 **What that costs.** In such a topic, a producer that is older than the forgotten writes, isn't known there, and writes timestamps as old, has those sends failed until it is made anew. Ids of one minute have 47 random bits instead of 63.
 A retry with later timestamps than its first attempt's arrival, as from kafkajs or a clock that is over a minute fast, is still stored twice. So is one without timestamps.
+
+Known issue: A topic with over 5,000 producers can store a retry twice after 10 minutes if the retry has newer timestamps than its first attempt, as kafkajs's has.

@@ -1,6 +1,6 @@
 # Java's idempotent producer stores records twice when a batch fails just as its delivery timeout ends
 
-Status: settled.
+Status: open.
 
 **Found by** an independent tester of the clients, in a recorded history and then with a script. That script was lost, so a developer found the cause in the producer's source and showed it again.
 
@@ -27,4 +27,6 @@ ones with timestamps of its own.
 
 **Tests.** `ImpatientProducersTest`, of which all but the last fail without the fix. `ReusedSequenceTest.aStoredBatchThatIsRenumberedAfterTheOneBeforeItExpiredIsStoredAgain` has the rest.
 
-**How it was settled.** A real Kafka 4.4 does the same with the real client when answers are lost, as `RecordsOracleIT` [shows](../playing-against-kafka.md). So it is [documented as behaviour](../../docs/reference/client-faults.md#producers), and the tests assert it.
+**On Kafka.** A real Kafka 4.4 does the same with the real client when answers are lost, as `RecordsOracleIT` [shows](../playing-against-kafka.md). So it is [documented as behaviour](../../docs/reference/client-faults.md#producers), and the tests assert it.
+
+Known issue: Java's idempotent producer stores batches twice if an earlier one fails just as `delivery.timeout.ms` ends, since it renumbers them. Keep that timeout well above the longest failover.

@@ -1,6 +1,6 @@
 # A send of kafkajs's that repeats another's numbers and contents is stored only once
 
-Status: settled.
+Status: open.
 
 **Found by** reading the fix for [records that were acknowledged and never stored](kafkajs-acked-not-stored.md).
 
@@ -11,4 +11,6 @@ for a failed send followed by an acknowledged one. It is wrong only if the faile
 
 **Test.** `ReusedSequenceTest.anotherSendWithTheSameNumbersAndContentsIsTakenForARetry`.
 
-**How it was settled.** A real Kafka 4.4 does the same with the real client, and also drops a send with other contents, as `RecordsOracleIT` [shows](../playing-against-kafka.md). So it is [documented as behaviour](../../docs/reference/client-faults.md#producers), and the tests assert it.
+**On Kafka.** A real Kafka 4.4 does the same with the real client, and also drops a send with other contents, as `RecordsOracleIT` [shows](../playing-against-kafka.md). So it is [documented as behaviour](../../docs/reference/client-faults.md#producers), and the tests assert it.
+
+Known issue: After a failed send, kafkajs's idempotent producer reuses its numbers, so a next send with equal contents is acknowledged and not stored. Make a new producer after a failed send.

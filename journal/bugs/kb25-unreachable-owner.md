@@ -1,6 +1,6 @@
 # Appends wait for an owner that their client can't reach
 
-Status: settled.
+Status: open.
 
 The authors knew of both cases, and the guarantees list them.
 
@@ -12,4 +12,9 @@ Evicting on a client's word would let one cut-off or hostile client evict every 
 
 **Tests.** Both of `UnreachableOwnerIT`, which use real processes.
 
-**How it was settled.** A real Kafka 4.4 leaves its producer waiting for a frozen leader too, and leaves an unreachable broker its partitions, as `KafkaFaultsIT` [shows](../playing-against-kafka.md). So it is [documented as behaviour](../../docs/reference/client-faults.md#waits-and-addresses), and the tests assert it.
+**On Kafka.** A real Kafka 4.4 leaves its producer waiting for a frozen leader too, and leaves an unreachable broker its partitions, as `KafkaFaultsIT` [shows](../playing-against-kafka.md). So it is [documented as behaviour](../../docs/reference/client-faults.md#waits-and-addresses), and the tests assert it.
+
+**Home nodes were considered** for the second case, since they forward. But a node must know that a client can't reach the owner, and such a client sends other nodes only the Metadata requests that a healthy one sends.
+Routing every client would cost each a hop, and a client whose home is the unreachable node would then lose all its partitions instead of some. A home also reaches owners at their advertised addresses, so it can't mend a wrong one.
+
+Known issue: A direct client waits for its own timeout at a frozen owner. A node that only clients can't reach keeps its partitions, and the clients of which it is the home, while the status is healthy. Use a gateway for the first, and drain the node for the second.

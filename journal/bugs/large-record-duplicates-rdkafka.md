@@ -1,6 +1,6 @@
 # A record that is too large can make librdkafka's idempotent producer store other records twice
 
-Status: settled.
+Status: open.
 
 **Found by** an independent tester of the clients, and then traced by a developer.
 
@@ -18,4 +18,6 @@ Dropping that batch would lose acknowledged records in the second case. Refusing
 
 **Test.** `ReusedSequenceTest.aStoredBatchThatIsRenumberedAfterAnotherWasTooLargeIsStoredAgain`.
 
-**How it was settled.** A real Kafka 4.4 does the same, as `RecordsOracleIT` [shows](../playing-against-kafka.md). So it is [documented as behaviour](../../docs/reference/client-faults.md#producers), and the tests assert it.
+**On Kafka.** A real Kafka 4.4 does the same, as `RecordsOracleIT` [shows](../playing-against-kafka.md). So it is [documented as behaviour](../../docs/reference/client-faults.md#producers), and the tests assert it.
+
+Known issue: librdkafka's idempotent producer stores a batch twice if its answer is lost while another record is refused for good, as one that is too large is. A planned move loses no answer.

@@ -1,6 +1,6 @@
 # A stock client's late change can act if nothing shows that it was given up
 
-Status: settled.
+Status: open.
 
 **Who found it.** It is what was left of the known bugs about late changes, late creations and a deletion that nobody repeats, after [late requests were ordered](../../docs/internals/late-requests.md).
 
@@ -42,4 +42,8 @@ Refusing Metadata would close producers' connections, and a producer that is sti
 
 **The tests.** `StockSimulationTest`, `LateTopicChangesTest`, `LateGroupChangesTest`, `MovedGroupIT` and `RestartedNodesIT` show what was closed. `LateChangeIT.anEditThatNobodyRepeatedIsServedAtAnotherNode` shows what is left.
 
-**How it was settled.** An unrepeated deletion to the end hides newer records on a real Kafka 4.4 too, as `RecordsOracleIT` [shows](../playing-against-kafka.md). So the rest is [documented as the clients' behaviour](../../docs/reference/client-faults.md#late-requests).
+**On Kafka.** An unrepeated deletion to the end hides newer records on a real Kafka 4.4 too, as `RecordsOracleIT` [shows](../playing-against-kafka.md). So the rest is [documented as the clients' behaviour](../../docs/reference/client-faults.md#late-requests).
+
+It is still a broken promise. No split or move sets it off: it takes a network that holds a request along with its hang-up. An undo of deletions would only limit the harm, and wasn't built.
+
+Known issue: A change that the network holds up, and that its client gives up without repeating it, can act later. A deletion of records "to the end" then hides newer ones. No server can tell it from a new request. Repeat a change that has timed out, and delete up to an offset.

@@ -20,3 +20,6 @@ by a guess, which were librdkafka's and those whose id begins with `producer-`.
 Known issue: while a topic has had no owner for over 4 s, a client may get no metadata for its other topics either, in those two cases. Nothing is lost or skipped.
 
 **Tests.** `OwnerlessMetadataIT.aNewProducerWithItsOwnIdWritesItsHealthyTopic`, and `SiblingsTest.nothingIsConcludedWhilePartitionOneIsAwayToo` for what is left.
+
+**Why no smaller fix exists.** Take a topic of one partition whose owner has stopped, and the same cluster in which that topic was never created or was just deleted. Every other node has the same state in both, so any answer about it is wrong in one of them.
+Leaving the topic out of the answer is taken as its deletion by the same consumers. So it takes a second stored copy, with a second write in each creation and deletion.

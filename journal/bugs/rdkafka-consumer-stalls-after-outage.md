@@ -1,6 +1,6 @@
 # A librdkafka consumer that joined during a short outage read nothing for five minutes
 
-Status: fixed.
+Status: partly fixed.
 
 **Found by** independent testing of [the first fix for its skipped records](slow-failover-skips-rdkafka.md), which had brought it.
 
@@ -11,3 +11,9 @@ Status: fixed.
 **Fix.** Its request [is held](../metadata-in-an-outage.md) until there is an answer, and its other answers pass it. So is its request for all topics, which a subscription by pattern sends. It now takes an outage of three of the client's own timeouts, which is 3 minutes, to use up the tries.
 
 **Test.** `OwnerlessMetadataIT.librdkafkasRequestIsHeldUntilTheOwnerIsBack` and `OwnerlessTopicsTest`.
+
+**Why the rest stays.** In the source of 2.0.2, a group that waits for metadata is woken only by the answer to that request or by the periodic refresh. A new connection asks only about topics that the client already reads, so closing one doesn't help.
+Answering with an error before the tries are used up would wake it. But a running consumer sends the same request, and [loses its positions](slow-failover-skips-rdkafka.md) at that answer. Only [a second copy of every topic](../metadata-in-an-outage.md) would end it.
+No test is marked for this, since it takes the client's own three minutes.
+
+Known issue: A librdkafka consumer that joins while one of its topics has no owner for over 3 minutes may read nothing for up to 5 minutes after that has ended. Restart it, or lower `topic.metadata.refresh.interval.ms`.

@@ -1,6 +1,6 @@
 # librdkafka's repeat of an older commit undid a confirmed one
 
-Status: settled.
+Status: partly fixed.
 
 **Found by** a developer who looked elsewhere for the mistake behind [a refused commit that came back](refused-commit-comes-back.md).
 
@@ -37,4 +37,15 @@ coordinator. Refusing every commit for some seconds after each failover would cl
 **Tests.** `RepeatedCommitsTest`, of which `afterReconnectingAHigherCommitIsTakenForProgressEvenAfterARewind` shows the rest, and `MovedGroupIT.librdkafkasOlderCommitUndoesNoYoungerOneAfterItHasReconnected`,
 which fails without the fix. They replace a test of the group's coordinator, which knows nothing of connections.
 
-**How it was settled.** A real Kafka 4.4 does the same after a rewind, and also lets a lower commit undo a higher one, as `RecordsOracleIT` [shows](../playing-against-kafka.md). So it is [documented as behaviour](../../docs/reference/client-faults.md#commits-and-rejoining), and the tests assert it.
+**On Kafka.** A real Kafka 4.4 does the same after a rewind, and also lets a lower commit undo a higher one, as `RecordsOracleIT` [shows](../playing-against-kafka.md). So it is [documented as behaviour](../../docs/reference/client-faults.md#commits-and-rejoining), and the tests assert it.
+
+**The second fix.** Cleave's own moves make librdkafka reconnect, so Kafka's behaviour is no excuse.
+
+- The commits in a reconnected client's first second now wait until that is over. One is refused if a higher one for its partition has come meanwhile, so no rewind is confirmed and then undone. By default librdkafka repeats after 100 ms.
+- The 5 s begin at the connection's first commit, if that comes within a minute. A stall or a slow search for the coordinator used them up before.
+- If over 256 repeats are awaited, the guard against lower commits is switched on for the one that is forgotten.
+
+That first commit takes a second longer, and an asynchronous one that is superseded within that second reports `REBALANCE_IN_PROGRESS`. No wait can cover every case, since a repeat has the bytes of a new commit and the client chooses its delay.
+`RepeatedCommitsTest` has a test for each of the three.
+
+Known issue: librdkafka's repeat of an older commit can undo a confirmed rewind if it comes over a second after the reconnected client's first commit, and any confirmed commit after 5 s. That takes a raised `retry.backoff.ms`, or a stall at that moment.

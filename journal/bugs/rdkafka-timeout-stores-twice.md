@@ -1,6 +1,6 @@
 # librdkafka's idempotent producer stores records twice once any of its records has timed out
 
-Status: settled.
+Status: open.
 
 **Found by** an independent tester of the Kafka protocol, and then traced by a developer.
 
@@ -21,4 +21,6 @@ A real Kafka 4.4 does the same. With the timeout at 6 s and its broker paused fo
 
 **Test.** `ReusedSequenceTest.aStoredBatchThatIsSentAgainUnderANewEpochIsStoredAgain`.
 
-**How it was settled.** A real Kafka 4.4 does the same, as `RecordsOracleIT` [shows](../playing-against-kafka.md). So it is [documented as behaviour](../../docs/reference/client-faults.md#producers), and the tests assert it.
+**On Kafka.** A real Kafka 4.4 does the same, as `RecordsOracleIT` [shows](../playing-against-kafka.md). So it is [documented as behaviour](../../docs/reference/client-faults.md#producers), and the tests assert it.
+
+Known issue: librdkafka's idempotent producer stores unanswered batches twice once an outage outlasts `message.timeout.ms`, since it renumbers them.

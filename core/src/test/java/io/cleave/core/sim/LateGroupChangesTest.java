@@ -276,7 +276,10 @@ class LateGroupChangesTest {
         play(s -> {
             s.deleteAndCreateAgain();
 
-            assertThat(s.commit(s.gateway(1, ONE), 500)).isEqualTo(SERVED);
+            Answer answer = s.commit(s.gateway(1, ONE), 500);
+            KnownBug.stillShows(
+                    "commit-reaches-new-topic", () -> assertThat(answer).isEqualTo(REFUSED));
+            assertThat(answer).isEqualTo(SERVED);
         });
     }
 

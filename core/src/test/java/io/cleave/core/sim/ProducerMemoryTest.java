@@ -2,6 +2,7 @@ package io.cleave.core.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
@@ -122,6 +123,10 @@ class ProducerMemoryTest {
                             stockBatch(producer, 1, 0, then),
                             stockBatch(producer, 0, 1, then).resuming()))
                     .allMatch(retry -> append(s, retry).equals(Appended.UNPROVABLE_RETRY));
+            Appended restamped = append(s, stockBatch(producer, 1, 0, now));
+            KnownBug.stillShows(
+                    "forgotten-producer-stores-twice",
+                    () -> assertThat(restamped).isEqualTo(Appended.UNPROVABLE_RETRY));
             assertThat(List.of(stockBatch(producer, 1, 0, now), stockBatch(ProducerIds.issuedAt(now, -1), 1, 0, then)))
                     .allMatch(fresh -> append(s, fresh).outcome() == Outcome.OK);
         });

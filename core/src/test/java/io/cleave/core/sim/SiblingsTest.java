@@ -4,6 +4,7 @@ import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.lifecycle.Siblings;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.TopicOrder;
@@ -141,6 +142,10 @@ class SiblingsTest {
     void nothingIsConcludedWhilePartitionOneIsAwayToo() {
         Scenario.idle(s -> {
             create(s, 2);
+            KnownBug.stillShows(
+                    "named-producer-held-up",
+                    () -> assertThat(learnIfPartitionOneSays(s, TopicResult.UNKNOWN))
+                            .isPresent());
             assertThat(learnIfPartitionOneSays(s, TopicResult.UNKNOWN)).isEmpty();
         });
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.cleave.client.internal.transport.Transport;
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.ring.Address;
 import io.cleave.gateway.forward.Forwarder;
 import io.cleave.gateway.forward.RawMessage;
@@ -48,6 +49,11 @@ class TierTest {
 
         MetadataResponseData shown = shownBy(one, software);
 
+        KnownBug.stillShows(
+                "gateway-tier-strands-clients",
+                () -> assertThat(shown.brokers())
+                        .extracting(MetadataResponseBroker::host)
+                        .contains("strangers"));
         assertThat(shown.brokers()).extracting(MetadataResponseBroker::host).containsExactly("one", "other");
         assertThat(shown.controllerId()).isEqualTo(SingleBroker.ID);
     }

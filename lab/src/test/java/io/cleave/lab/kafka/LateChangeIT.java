@@ -115,6 +115,9 @@ class LateChangeIT {
             ask(node(1), Changes.retention(topic, DAY_MS));
             sendLate(old, Changes.retention(topic, HOUR_MS));
         }
+        KnownBug.stillShows(
+                "late-request-without-a-trace",
+                () -> assertThat(retentionOf(topic)).isEqualTo(DAY_MS));
         assertThat(retentionOf(topic)).isEqualTo(HOUR_MS);
     }
 

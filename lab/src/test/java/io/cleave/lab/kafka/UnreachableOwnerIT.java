@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.cleave.client.CleaveClient;
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.lab.cluster.ServerProcess;
@@ -66,6 +67,8 @@ class UnreachableOwnerIT {
             try (var producer = stock.producer(Map.of())) {
                 var append = producer.send(new ProducerRecord<>(topic, "record"));
                 assertThat(append).failsWithin(FAILOVERS).withThrowableOfType(TimeoutException.class);
+                KnownBug.stillShows(
+                        "kb25-unreachable-owner", () -> assertThat(append).isDone());
                 producer.close(Duration.ZERO);
             }
         }

@@ -5,6 +5,7 @@ import static org.apache.kafka.common.protocol.Errors.NONE;
 import static org.apache.kafka.common.protocol.Errors.REBALANCE_IN_PROGRESS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
 import io.netty.buffer.ByteBuf;
@@ -194,6 +195,8 @@ class RepeatedCommitsTest implements ConnectionHandler {
 
         commit(20);
 
+        KnownBug.stillShows(
+                "rdkafka-repeats-older-commit", () -> assertThat(stored).isEqualTo(5));
         assertThat(stored).isEqualTo(20);
     }
 

@@ -2,6 +2,7 @@ package io.cleave.server.kafka.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.knownbugs.KnownBug;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -15,6 +16,8 @@ class ReusedAddressTest {
 
         short error = appendTo(new LoneNode());
 
+        KnownBug.stillShows(
+                "kb14-another-cluster-at-the-address", () -> assertThat(error).isNotZero());
         assertThat(error).isZero();
     }
 

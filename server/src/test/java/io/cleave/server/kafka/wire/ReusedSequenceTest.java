@@ -2,6 +2,7 @@ package io.cleave.server.kafka.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.topic.Append;
 import java.nio.charset.StandardCharsets;
 import java.util.stream.Stream;
@@ -46,6 +47,7 @@ class ReusedSequenceTest {
 
         long second = send(0, "same").baseOffset();
 
+        KnownBug.stillShows("kafkajs-same-contents", () -> assertThat(second).isGreaterThan(first));
         assertThat(second).isEqualTo(first);
     }
 
@@ -68,6 +70,9 @@ class ReusedSequenceTest {
         var again = calls.produce(MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 1, 0, record));
 
         assertThat(again.errorCode()).isZero();
+        KnownBug.stillShows(
+                "rdkafka-timeout-stores-twice",
+                () -> assertThat(again.baseOffset()).isEqualTo(first));
         assertThat(again.baseOffset()).isEqualTo(first + 1);
     }
 
@@ -83,6 +88,9 @@ class ReusedSequenceTest {
         var again = calls.produce(MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 1, 0, record));
 
         assertThat(again.errorCode()).isZero();
+        KnownBug.stillShows(
+                "java-timeout-stores-twice",
+                () -> assertThat(again.baseOffset()).isEqualTo(first));
         assertThat(again.baseOffset()).isEqualTo(first + 1);
     }
 
@@ -99,6 +107,9 @@ class ReusedSequenceTest {
         var again = calls.produce(MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 1, 0, record));
 
         assertThat(again.errorCode()).isZero();
+        KnownBug.stillShows(
+                "large-record-duplicates-rdkafka",
+                () -> assertThat(again.baseOffset()).isEqualTo(first));
         assertThat(again.baseOffset()).isEqualTo(first + 1);
     }
 
