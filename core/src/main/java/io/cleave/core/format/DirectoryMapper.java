@@ -73,7 +73,9 @@ final class DirectoryMapper {
         } else if (directory instanceof Directory.Uptime uptime) {
             proto.getUptimeBuilder().setAskerLog(uptime.askerLog()).setNanos(uptime.nanos());
         } else if (directory instanceof Directory.Told told) {
-            proto.getToldBuilder().setId(told.id());
+            proto.setTold(NoticeMapper.toProto(told));
+        } else if (directory instanceof Directory.LogNote sent) {
+            proto.setLogNote(NoticeMapper.toProto(sent.note()));
         } else if (directory instanceof Directory.Heard heard) {
             proto.getHeardBuilder().setId(heard.id()).setNode(heard.node()).setLiveNodes(heard.liveNodes());
         } else if (directory instanceof Directory.PassedHeartbeat passed) {
@@ -156,7 +158,8 @@ final class DirectoryMapper {
             case UPTIME ->
                 new Directory.Uptime(
                         proto.getUptime().getAskerLog(), proto.getUptime().getNanos());
-            case TOLD -> new Directory.Told(proto.getTold().getId());
+            case TOLD -> NoticeMapper.fromProto(proto.getTold());
+            case LOG_NOTE -> new Directory.LogNote(NoticeMapper.fromProto(proto.getLogNote()));
             case HEARD ->
                 new Directory.Heard(
                         proto.getHeard().getId(),
