@@ -46,6 +46,6 @@ which fails without the fix. They replace a test of the group's coordinator, whi
 - If over 256 repeats are awaited, the guard against lower commits is switched on for the one that is forgotten.
 
 That first commit takes a second longer, and an asynchronous one that is superseded within that second reports `REBALANCE_IN_PROGRESS`. No wait can cover every case, since a repeat has the bytes of a new commit and the client chooses its delay.
-`RepeatedCommitsTest` has a test for each of the three.
+`RepeatedCommitsTest` has a test for each of the three, which fails without it. A trial of rewinds during kills, on real processes and with the default backoff, had none undone either before or after.
 
 Known issue: librdkafka's repeat of an older commit can undo a confirmed rewind if it comes over a second after the reconnected client's first commit, and any confirmed commit after 5 s. That takes a raised `retry.backoff.ms`, or a stall at that moment.
