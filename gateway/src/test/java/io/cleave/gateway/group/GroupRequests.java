@@ -13,7 +13,7 @@ final class GroupRequests {
 
     private static void dispatch(GroupRouter groups, KafkaRequest request) {
         switch (request.api()) {
-            case FIND_COORDINATOR -> groups.findCoordinator(request);
+            case FIND_COORDINATOR -> groups.findCoordinator(request, 0);
             case JOIN_GROUP -> groups.join(request);
             case SYNC_GROUP -> groups.sync(request);
             case HEARTBEAT -> groups.heartbeat(request);

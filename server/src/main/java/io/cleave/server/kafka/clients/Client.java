@@ -1,6 +1,7 @@
 package io.cleave.server.kafka.clients;
 
 import io.cleave.core.Release;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiKeys;
 
@@ -101,6 +102,18 @@ public final class Client {
         return looksLikeSarama();
     }
 
+    /** On the I/O thread, for a batch without sequence numbers. */
+    public void notePlainBatch(long ringVersion) {
+        if (shown.leaderChanges.isEmpty() && (isLibrdkafka() || shown.software == Software.UNKNOWN)) {
+            shown.leaderChanges = Optional.of(new LeaderChanges(ringVersion));
+        }
+    }
+
+    /** Empty unless it may send to a new leader ahead of batches that the former one has yet to refuse. */
+    public Optional<LeaderChanges> leaderChanges() {
+        return shown.leaderChanges;
+    }
+
     // Fetches
 
     /** Even without a session, it lets a response leave out the partitions that have no news. */
@@ -131,6 +144,18 @@ public final class Client {
     /** After three of them its consumer waits for the next periodic refresh, which is minutes away. */
     public boolean givesUpOnMetadataAfterHangUps() {
         return isLibrdkafka();
+    }
+
+    /** Once it has had metadata, it never returns to its bootstrap list. It keeps a connection whose broker changes its address. */
+    public boolean asksOnlyListedBrokers() {
+        return request == ApiKeys.METADATA
+                && (shown.namesKafkaPython
+                        || (shown.software == Software.UNNAMED && version <= 1 && !looksLikeSarama()));
+    }
+
+    /** When a broker's address changes, it loses the earlier one even from its bootstrap list. */
+    public boolean mayForgetAnAddressThatChanges() {
+        return isLibrdkafka() || (shown.software == Software.UNKNOWN && !shown.namesKafkaPython);
     }
 
     /** It goes on dialling its group's last coordinator, even a dead one, unless metadata gives that a new address. */

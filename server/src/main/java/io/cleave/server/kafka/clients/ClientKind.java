@@ -1,6 +1,7 @@
 package io.cleave.server.kafka.clients;
 
 import java.util.EnumSet;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -23,6 +24,7 @@ public final class ClientKind {
             ApiKeys.OFFSET_COMMIT);
 
     volatile Client.Software software = Client.Software.UNNAMED;
+    volatile boolean namesKafkaPython;
     volatile boolean hasOldestGreeting;
 
     /** Those of kafkajs and Sarama 1.22. */
@@ -32,6 +34,7 @@ public final class ClientKind {
     volatile short syncVersion = -1;
     volatile short offsetFetchVersion = -1;
     volatile boolean producer;
+    volatile Optional<LeaderChanges> leaderChanges = Optional.empty();
     volatile boolean onlyAdministers = true;
     volatile boolean endFollowsAnAddition;
     volatile OptionalLong reconnectedAtNanos = OptionalLong.empty();
@@ -45,6 +48,7 @@ public final class ClientKind {
     public void noteSoftware(String name) {
         if (!name.isEmpty()) {
             software = Client.Software.named(name);
+            namesKafkaPython = name.equals("kafka-python");
         }
     }
 
