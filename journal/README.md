@@ -46,23 +46,29 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Java's consumer can dial a frozen node many times before it asks another](bugs/java-consumer-redials-frozen-node.md) | open |
 | [A list of groups could be short if another lister had the same name](bugs/twin-shortens-group-list.md) | partly fixed |
 | [`max.compaction.lag.ms` was overruled by the topic's size](bugs/max-lag-is-no-limit.md) | partly fixed |
+| [A commit for a deleted topic made its group skip a new topic's records](bugs/commit-reaches-new-topic.md) | open |
+| [A retry is stored twice once its topic has forgotten the producer](bugs/forgotten-producer-stores-twice.md) | partly fixed |
+| [Java's idempotent producer stores records twice when a batch fails just as its delivery timeout ends](bugs/java-timeout-stores-twice.md) | open |
+| [A send of kafkajs's that repeats another's numbers and contents is stored only once](bugs/kafkajs-same-contents.md) | open |
+| [An older client writes to another cluster that has taken its cluster's address](bugs/kb14-another-cluster-at-the-address.md) | open |
+| [Appends wait for an owner that their client can't reach](bugs/kb25-unreachable-owner.md) | open |
+| [A record that is too large can make librdkafka's idempotent producer store other records twice](bugs/large-record-duplicates-rdkafka.md) | open |
+| [librdkafka's repeat of an older commit undid a confirmed one](bugs/rdkafka-repeats-older-commit.md) | partly fixed |
+| [librdkafka's idempotent producer stores records twice once any of its records has timed out](bugs/rdkafka-timeout-stores-twice.md) | open |
+| [A stock client's late change can act if nothing shows that it was given up](bugs/late-request-without-a-trace.md) | open |
+| [A librdkafka consumer that joined during a short outage read nothing for five minutes](bugs/rdkafka-consumer-stalls-after-outage.md) | partly fixed |
+| [librdkafka and kafka-python stopped for good in a tier of gateways, although one was up](bugs/gateway-tier-strands-clients.md) | partly fixed |
+| [Above 250,000 listed topics, Sarama and aiokafka can't start](bugs/many-topics-lock-clients-out.md) | open |
+| [A move reordered the records of a librdkafka producer with default settings](bugs/plain-producers-reorder-in-moves.md) | partly fixed |
+| [After a restore, one replaced disk kept ordinary topics from being read from their start](bugs/replaced-disk-blocks-restored-readers.md) | open |
+| [A machine that is slow but still heard keeps its partitions](bugs/slow-machine-keeps-its-partitions.md) | open |
 | [On BookKeeper, records couldn't be read while the metadata store was away](bugs/bookkeeper-reads-need-the-store.md) | a limit of the fault model |
-| [A commit for a deleted topic made its group skip a new topic's records](bugs/commit-reaches-new-topic.md) | settled |
-| [A retry is stored twice once its topic has forgotten the producer](bugs/forgotten-producer-stores-twice.md) | settled |
-| [Java's idempotent producer stores records twice when a batch fails just as its delivery timeout ends](bugs/java-timeout-stores-twice.md) | settled |
-| [A send of kafkajs's that repeats another's numbers and contents is stored only once](bugs/kafkajs-same-contents.md) | settled |
-| [An older client writes to another cluster that has taken its cluster's address](bugs/kb14-another-cluster-at-the-address.md) | settled |
 | [With one of a log's three disks away, restarting a second makes its partitions wait](bugs/kb17-restart-waits-for-third-disk.md) | a limit of the fault model |
-| [Appends wait for an owner that their client can't reach](bugs/kb25-unreachable-owner.md) | settled |
 | [Ledgers don't age on a node that never runs for three minutes](bugs/kb26-short-runs-age-nothing.md) | settled |
 | [On stock BookKeeper, one rolled-back bookie dropped acknowledged appends](bugs/kb3-rolled-back-stock-bookie.md) | a limit of the fault model |
 | [kafkajs and Sarama rebalance, and read records again, when their group changes its node](bugs/kb31-rejoin-at-a-new-coordinator.md) | settled |
 | [A healthy node that is held up for a second is evicted](bugs/kb32-healthy-nodes-evicted.md) | settled |
 | [Two bad disks of an open ledger can end it early, and nothing notices](bugs/kb6-two-bad-disks-of-a-ledger.md) | a limit of the fault model |
-| [A record that is too large can make librdkafka's idempotent producer store other records twice](bugs/large-record-duplicates-rdkafka.md) | settled |
-| [librdkafka's repeat of an older commit undid a confirmed one](bugs/rdkafka-repeats-older-commit.md) | settled |
-| [librdkafka's idempotent producer stores records twice once any of its records has timed out](bugs/rdkafka-timeout-stores-twice.md) | settled |
-| [A stock client's late change can act if nothing shows that it was given up](bugs/late-request-without-a-trace.md) | settled |
 | [A restore gives up a moved ledger whose holders aren't running](bugs/moved-ledger-of-absent-node.md) | a limit of the fault model |
 | [An older store is believed while all who know better are away](bugs/older-store-unnoticed.md) | a limit of the fault model |
 | [An overwrite of the file being written is missed if it falls within one of the node's own writes](bugs/overwrite-within-a-write.md) | a limit of the fault model |
@@ -354,7 +360,6 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A static member that restarted never read the partitions that were added meanwhile](bugs/static-member-misses-growth.md) | fixed |
 | [After a move of its group, a librdkafka consumer never read the partitions that it was given](bugs/rdkafka-stalls-after-move.md) | fixed |
 | [For 5 s after each split, librdkafka's list of groups was short without an error](bugs/rdkafka-list-short-after-split.md) | fixed |
-| [A librdkafka consumer that joined during a short outage read nothing for five minutes](bugs/rdkafka-consumer-stalls-after-outage.md) | fixed |
 | [Sarama never found its group again while the group's former node was dead](bugs/sarama-stays-at-dead-node.md) | fixed |
 | [A tail that followed a quiet topic a second time skipped a new topic's first records](bugs/refollow-misses-new-topic.md) | fixed |
 | [Sarama rebalanced if its group moved twice within a few seconds](bugs/sarama-rejoins-after-two-moves.md) | fixed |
@@ -546,3 +551,14 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Records that `cleave topic undelete` gave back never reached the feed](bugs/undeleted-records-miss-feed.md) | fixed |
 | [With a zone down, one hung disk had healthy nodes evicted](bugs/zone-down-hung-disk-evicts-healthy.md) | fixed |
 | [With a zone down, a log stayed on its writer's own disk after a neighbour's pause](bugs/zone-down-log-stays-on-own-disk.md) | fixed |
+| [A waiting carrier held up other families' carriers](bugs/carrier-stalls-other-carriers.md) | fixed |
+| [After an accepted loss, a node that had a lost ledger couldn't be drained](bugs/drain-never-ends-after-loss.md) | fixed |
+| [The steps for a migration and a second site still lost or skipped records](bugs/mirror-steps-miss-cases.md) | fixed |
+| [A new feed filled slow links with repeated offers](bugs/new-feed-jams-limited-links.md) | fixed |
+| [Cleave's client held other topics' appends behind a waiting carrier](bugs/own-client-waits-behind-carrier.md) | fixed |
+| [A batch could be called out of order while the one before it was still being retried](bugs/passing-gap-called-out-of-order.md) | fixed |
+| [A leader with a pattern assigned nobody an unlisted topic that another member named](bugs/pattern-leader-drops-unlisted-topic.md) | fixed |
+| [A rewrite after a loss could make a kept topic unreadable](bugs/rewrite-lists-lost-catalogue.md) | fixed |
+| [Coordinators stayed with a silent store member, although they had hung up on it](bugs/session-stays-with-silent-member.md) | fixed |
+| [A topic was never created or deleted if a node's answers took over a second](bugs/slow-answers-stop-topic-changes.md) | fixed |
+| [One missing receipt stopped every feed on a node](bugs/unreceipted-member-stops-other-feeds.md) | fixed |
