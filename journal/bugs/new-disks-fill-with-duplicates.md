@@ -13,3 +13,5 @@ Status: fixed.
 **Test.** `DiskShedderTest`.
 
 **Cost.** Disks under about 400 GB get more ledgers and checkpoints, and those under 8 GiB have no full files to reuse. Large ledgers from before stay where they are.
+
+**What is left.** In two of three runs with kills, three full disks of 400 MiB and three new ones ended at 170 to 245 MiB each, so the status still called two or three nearly full. That seems more than was written, perhaps because of files whose ledgers had moved only in part. The cause wasn't found.
