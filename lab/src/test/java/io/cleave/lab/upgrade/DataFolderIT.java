@@ -94,9 +94,12 @@ class DataFolderIT {
                 expected.replace(ambiguous, limit.equals("-1") ? "-1 [second]" : "0 []");
                 // A true limit of 0 takes the new record only at the owner's next look.
                 if (limit.equals("0") && expected.containsKey(ambiguous)) {
-await().atMost(Duration.ofMinutes(1)).until(() -> settings.shown().getOrDefault(ambiguous, "0 []").equals("0 []"));
-}
-assertThat(settings.shown()).containsExactlyEntriesOf(expected);
+                    await().atMost(Duration.ofMinutes(1))
+                            .until(() -> settings.shown()
+                                    .getOrDefault(ambiguous, "0 []")
+                                    .equals("0 []"));
+                }
+                assertThat(settings.shown()).containsExactlyEntriesOf(expected);
             }
         }
     }
