@@ -563,3 +563,4 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Coordinators stayed with a silent store member, although they had hung up on it](bugs/session-stays-with-silent-member.md) | fixed |
 | [A topic was never created or deleted if a node's answers took over a second](bugs/slow-answers-stop-topic-changes.md) | fixed |
 | [One missing receipt stopped every feed on a node](bugs/unreceipted-member-stops-other-feeds.md) | fixed |
+| [A split was aborted while its source was returning from a full restart](bugs/late-machines-abort-a-split.md) | fixed |

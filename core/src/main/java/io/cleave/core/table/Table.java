@@ -252,6 +252,11 @@ public final class Table {
         return partitions().get(HashRange.floorIndex(partitions(), Partition::range, hash));
     }
 
+    /** Whether an incarnation of the node has been evicted, and not yet buried. */
+    public boolean awaitsFailoverOf(int node) {
+        return evicted().stream().anyMatch(each -> each.node() == node);
+    }
+
     /** In hash order: a node's own, and everybody's unsettled ones, among which are any that it is giving away. */
     public List<Partition> partitionsConcerning(int node) {
         List<Partition> found = new ArrayList<>();

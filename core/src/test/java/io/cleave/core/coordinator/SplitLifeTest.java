@@ -223,6 +223,38 @@ class SplitLifeTest {
     }
 
     @Test
+    void machinesThatReturnAfterTheirEvictionGiveASplitTheGraceOfARestart() {
+        stage.copied = 0;
+        Split split = stage.split(0);
+        returnLateWithTheSource(split);
+        stage.run(9000);
+        stage.bookiesAnswer = true;
+        stage.copied = 1;
+        stage.run(4000);
+        assertThat(stage.now(split).phase()).isEqualTo(Phase.DONE);
+    }
+
+    @Test
+    void thatGraceEndsEvenIfTheirLogsStayUnreadable() {
+        stage.copied = 0;
+        Split split = stage.split(0);
+        returnLateWithTheSource(split);
+        stage.run(17_000);
+        assertThat(stage.now(split).phase()).isEqualTo(Phase.ABORTED);
+    }
+
+    /** Two machines are evicted, their logs can't be closed, and they return 5 s before the deadline. */
+    private void returnLateWithTheSource(Split split) {
+        stage.bookiesAnswer = false;
+        stage.nodes.forEach(
+                node -> node.silent = (node.info.id() + 1) % 3 != split.source().node() % 3);
+        stage.run(20_000);
+        assertThat(stage.down()).hasSize(4);
+        stage.runUntil(() -> stage.now(split).stalledMs() >= 25_000);
+        stage.nodes.forEach(node -> node.silent = false);
+    }
+
+    @Test
     void neitherASlowCopyNorAHoldRunsOutOfTime() {
         stage.copied = 0;
         Split split = stage.split(0);

@@ -81,6 +81,9 @@ public final class FailureDetector {
     private final long timeoutMs;
     private final long graceMs;
     private final GracePeriod grace;
+    /** Nodes that have come back from an eviction before their partitions had heirs, which counts as a restart. */
+    private final Set<Integer> awaitPartitions = new HashSet<>();
+
     private final MachineHealth machineHealth;
     private final SurgeDetector surge;
     private final Map<Integer, Watch> watches = new TreeMap<>();
@@ -111,6 +114,7 @@ public final class FailureDetector {
     public void follow(Table table) {
         stuck.removeIf(incarnation -> !table.mayReplay(incarnation));
         founding = table.partitionOf(HashRange.ALL.last()).owner().equals(Incarnation.NONE);
+        awaitPartitions.removeIf(node -> !table.awaitsFailoverOf(node));
         if (table.members() == watched) {
             return;
         }
@@ -122,8 +126,11 @@ public final class FailureDetector {
                 watches.remove(member.id());
             } else if (old == null || !old.incarnation.equals(member.incarnation())) {
                 Watch fresh = new Watch(member, time.now());
-                fresh.restartedAt = old == null ? NEVER : time.now();
-                restarts |= old != null;
+                if (old == null && table.awaitsFailoverOf(member.id())) {
+                    awaitPartitions.add(member.id());
+                }
+                fresh.restartedAt = old != null || awaitPartitions.contains(member.id()) ? time.now() : NEVER;
+                restarts |= fresh.restartedAt != NEVER;
                 watches.put(member.id(), fresh);
             }
         }
@@ -247,7 +254,7 @@ public final class FailureDetector {
             openingGrace = false;
         } else if (openingGrace && grace.isOn() && hasFoundOnlyOneLoss()) {
             grace.lastAtMost(0);
-        } else if (grace.isOn() && unfit == 0) {
+        } else if (grace.isOn() && unfit == 0 && awaitPartitions.isEmpty()) {
             grace.lastAtMost(timeoutMs);
         }
         long stalled = watches.values().stream().filter(this::isStalled).count();
