@@ -64,6 +64,7 @@ public final class TokenCommands {
             TokenOrder order =
                     new TokenOrder(name, right.toString(), Tokens.digest(secret), limits.scope(), limits.quota());
             show(terminal, admin.addToken(order), "The token is in " + files.token() + ".");
+            limits.doubt().ifPresent(terminal::aside);
         } catch (AdminException e) {
             if (e.isRefusal()) {
                 files.delete();
@@ -82,6 +83,7 @@ public final class TokenCommands {
             @Parameters(paramLabel = "NAME") String name, @Mixin TokenLimitOptions limits, @Mixin Terminal terminal) {
         TokenChangeView change = terminal.connect().limitToken(name, new TokenLimits(limits.scope(), limits.quota()));
         show(terminal, change, table(List.of(change.token())));
+        limits.doubt().ifPresent(terminal::aside);
     }
 
     @Command(

@@ -6,6 +6,7 @@ import io.cleave.server.admin.api.QuotaView;
 import io.cleave.server.admin.api.ScopeView;
 import io.cleave.server.util.ConfigException;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -78,6 +79,15 @@ final class TokenLimitOptions {
                 withPrefixes(groups),
                 parsed(describeGroups));
         return all ? ScopeView.of(Scope.EVERYTHING) : scope.equals(Scope.NOTHING) ? null : ScopeView.of(scope);
+    }
+
+    /** A name may have a comma, so a list of prefixes can't be refused. */
+    Optional<String> doubt() {
+        return Stream.of(prefixes, read, write, manage, groups, describeGroups)
+                .flatMap(List::stream)
+                .filter(prefix -> prefix.contains(","))
+                .findFirst()
+                .map("'%s' was taken as one prefix, with its comma. For several, repeat the option.\n"::formatted);
     }
 
     QuotaView quota() {
