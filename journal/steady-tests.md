@@ -55,3 +55,17 @@ cleanly instead, which writes out the index.)
 
 `TopicLimitTest.aCrowdOfProducersIsNotSearchedAgainForEachRefusedBatch` takes 7 s alone, and exceeded its limit of 60 s in two of five full builds. The first was put down to other jobs on the machine,
 which was a wrong guess, since the second had none. The build's own simulations keep about a hundred threads busy. The same limit now applies to the CPU time of the test's thread.
+
+## Four appends that were never answered
+
+The consumer group's workload failed once, in a full build of b97a09d1 on another machine. Every promise held, but each of four Java producers gave up one append. Only the end of the lab's output was kept.
+It shows that the run lost about 60 s while its topics were first written, before any fault. The producers logged nothing for at least 28 s of those, and then three logged in the same millisecond.
+A Java producer gives up after waiting 60 s for a new topic. That build's lab also took a minute and a half longer than usual, although its other modules were quicker.
+
+| tried during the first writes | result |
+| --- | --- |
+| the nodes and the store frozen for 28 s, with and without the gateway | passed |
+| every server's first sync delayed by 9 s and by 35 s | passed, with the same `LEADER_NOT_AVAILABLE`, but every 2 s |
+| the nodes and the store frozen for 62 s | failed, with warnings every 20 s |
+
+None of these was silent, so the guess is that the machine's disk stalled for a minute and held the lab's own process too. It isn't proved. The test is unchanged, and the lab now logs why a client gave an append up.

@@ -18,9 +18,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** This machine's producers: independent clients that share only their threads. Any thread may send through them. */
 final class Writers implements AutoCloseable {
@@ -34,6 +37,10 @@ final class Writers implements AutoCloseable {
     /** Longer than any outage worth rehearsing: it is the lab that decides when to give up. */
     static final Duration TIMEOUT = Duration.ofMinutes(30);
 
+    private static final Logger LOG = LoggerFactory.getLogger(Writers.class);
+    private static final int MAX_EXPLAINED = 10;
+
+    private final AtomicLong explained = new AtomicLong();
     private final HistoryWriter history;
     private final ClientThreads threads;
     private final int compactedTopics;
@@ -101,8 +108,12 @@ final class Writers implements AutoCloseable {
         Optional<CompletableFuture<Long>> taken = stock.isEmpty()
                 ? tryOwn(clients.get(writer), topic, name, number, payload)
                 : tryStock(writer, topic, name, number, payload);
-        taken.ifPresent(answer -> answer.whenComplete(
-                (offset, failure) -> note(topic, number, fateOf(failure), failure == null ? offset : -1)));
+        taken.ifPresent(answer -> answer.whenComplete((offset, failure) -> {
+            if (fateOf(failure) == Fate.UNKNOWN && !closed && explained.incrementAndGet() <= MAX_EXPLAINED) {
+                LOG.warn("a client gave up its append to {}: {}", name, String.valueOf(failure));
+            }
+            note(topic, number, fateOf(failure), failure == null ? offset : -1);
+        }));
         return taken.isPresent();
     }
 
