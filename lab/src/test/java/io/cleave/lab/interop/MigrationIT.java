@@ -13,14 +13,19 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Follows docs/operating/migrating.md, with the settings on that page. */
 class MigrationIT {
-    private static final String GROUP = "billing";
+    /** MirrorMaker leaves Connect's groups out by default. */
+    private static final String GROUP = "connect-billing";
+
     private static final List<String> TOPICS = List.of("orders", "prices", "expired", "quiet");
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -49,13 +54,13 @@ class MigrationIT {
             try {
                 run(cleave, "mirror check " + page.settings()).succeeded();
                 Service.await("the group is copied")
-                        .until(() -> !offsetsAt(cleave).isEmpty());
+                        .until(() -> !cleave.offsetsOf(GROUP).isEmpty());
             } finally {
                 mirror.kill();
             }
             run(cleave, "mirror offsets " + page.settings()).succeeded();
 
-            Map<TopicPartition, OffsetAndMetadata> moved = offsetsAt(cleave);
+            Map<TopicPartition, OffsetAndMetadata> moved = cleave.offsetsOf(GROUP);
             assertThat(moved).containsOnlyKeys(committed.keySet());
             for (String topic : TOPICS) {
                 assertThat(cleave.values(topic)).containsExactlyInAnyOrderElementsOf(old.values(topic));
@@ -90,22 +95,28 @@ class MigrationIT {
                 }
             });
         }
-        old.admin.alterConsumerGroupOffsets(GROUP, committed).all().get();
+        old.commit(GROUP, committed);
         for (int index = 0; index < Site.PARTITIONS; index++) {
             old.admin
                     .deleteRecords(Map.of(new TopicPartition("expired", index), RecordsToDelete.beforeOffset(-1)))
                     .all()
                     .get();
         }
+        abortARecord(old);
         old.send("orders", "key", "unread");
         old.awaitAnswers();
         return committed;
     }
 
-    private static Map<TopicPartition, OffsetAndMetadata> offsetsAt(Site site) throws Exception {
-        return site.admin
-                .listConsumerGroupOffsets(GROUP)
-                .partitionsToOffsetAndMetadata()
-                .get();
+    private static void abortARecord(Site old) throws Exception {
+        try (var producer = new KafkaProducer<>(
+                Map.<String, Object>of("bootstrap.servers", old.servers, "transactional.id", "till"),
+                new StringSerializer(),
+                new StringSerializer())) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>("orders", "key", "aborted")).get();
+            producer.abortTransaction();
+        }
     }
 }

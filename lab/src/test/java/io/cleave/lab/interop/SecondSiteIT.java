@@ -82,10 +82,7 @@ class SecondSiteIT {
             assertThat(standby.values("shipment.1")).containsExactly("picked up", "delivered");
 
             run(standby, "mirror offsets " + settings).succeeded();
-            assertThat(standby.admin
-                            .listConsumerGroupOffsets(GROUP)
-                            .partitionsToOffsetAndMetadata()
-                            .get())
+            assertThat(standby.offsetsOf(GROUP))
                     .containsAllEntriesOf(startsOf("orders"))
                     .containsAllEntriesOf(startsOf("quiet"));
 
@@ -122,16 +119,9 @@ class SecondSiteIT {
         TopicPartition written =
                 new TopicPartition("orders", main.records("orders").get(0).partition());
         for (String command : List.of("mirror offsets " + settings, "mirror offsets")) {
-            standby.admin
-                    .alterConsumerGroupOffsets(GROUP, Map.of(written, new OffsetAndMetadata(1)))
-                    .all()
-                    .get();
+            standby.commit(GROUP, Map.of(written, new OffsetAndMetadata(1)));
             run(standby, command).succeeded();
-            assertThat(standby.admin
-                            .listConsumerGroupOffsets(GROUP)
-                            .partitionsToOffsetAndMetadata()
-                            .get())
-                    .containsAllEntriesOf(startsOf("orders"));
+            assertThat(standby.offsetsOf(GROUP)).containsAllEntriesOf(startsOf("orders"));
         }
     }
 
@@ -158,7 +148,7 @@ class SecondSiteIT {
             client.append("documents/large", new byte[1 << 20]).get();
         }
         for (String topic : List.of("orders", "quiet")) {
-            main.admin.alterConsumerGroupOffsets(GROUP, startsOf(topic)).all().get();
+            main.commit(GROUP, startsOf(topic));
         }
         Service.await("the feed has both records")
                 .until(() -> main.values("shipment._all").size() == 2);

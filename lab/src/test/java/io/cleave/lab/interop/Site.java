@@ -17,6 +17,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -47,7 +48,22 @@ final class Site implements AutoCloseable {
     }
 
     void send(String topic, @Nullable String key, @Nullable String value) {
-        unanswered.add(producer.send(new ProducerRecord<>(topic, key, value)));
+        send(new ProducerRecord<>(topic, key, value));
+    }
+
+    void send(ProducerRecord<String, String> record) {
+        unanswered.add(producer.send(record));
+    }
+
+    void commit(String group, Map<TopicPartition, OffsetAndMetadata> offsets)
+            throws InterruptedException, ExecutionException {
+        admin.alterConsumerGroupOffsets(group, offsets).all().get();
+    }
+
+    Map<TopicPartition, OffsetAndMetadata> offsetsOf(String group) throws InterruptedException, ExecutionException {
+        return admin.listConsumerGroupOffsets(group)
+                .partitionsToOffsetAndMetadata()
+                .get();
     }
 
     void awaitAnswers() throws InterruptedException, ExecutionException {
