@@ -1,5 +1,6 @@
 package io.cleave.common;
 
+import java.util.function.BiFunction;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.listing.ListQuery;
 import java.nio.ByteBuffer;
@@ -46,6 +47,20 @@ public final class ListTags {
         return Optional.of(ListQuery.page(prefix, from.getAsLong(), ListQuery.MAX_PAGE_NAMES));
     }
 
+    public static MetadataRequestData subscribedBy(String host, String clientId) {
+        MetadataRequestData request = new MetadataRequestData().setTopics(List.of()).setAllowAutoTopicCreation(false);
+        request.unknownTaggedFields().add(text(Tags.SUBSCRIBED_BY, host + SEPARATOR + clientId));
+        return request;
+    }
+
+    /** Empty if the request is about something else. */
+    public static <C> Optional<C> subscriber(MetadataRequestData request, BiFunction<String, String, C> ofHostAndId) {
+        return textIn(request, Tags.SUBSCRIBED_BY)
+                .map(name -> name.split(SEPARATOR, 2))
+                .filter(parts -> parts.length == 2)
+                .map(parts -> ofHostAndId.apply(parts[0], parts[1]));
+    }
+
     public static void putPage(List<String> names, OptionalLong next, MetadataResponseData response) {
         next.ifPresent(hash -> response.unknownTaggedFields().add(cursor(hash)));
         response.unknownTaggedFields().add(text(Tags.LISTED_NAMES, String.join(SEPARATOR, names)));
@@ -64,7 +79,7 @@ public final class ListTags {
     }
 
     private static RawTaggedField text(int tag, String text) {
-        return new RawTaggedField(tag, text.getBytes(StandardCharsets.US_ASCII));
+        return new RawTaggedField(tag, text.getBytes(StandardCharsets.UTF_8));
     }
 
     private static OptionalLong cursorIn(ApiMessage message) {
@@ -79,7 +94,7 @@ public final class ListTags {
     }
 
     private static Optional<String> textIn(ApiMessage message, int tag) {
-        return bytesIn(message, tag).map(bytes -> new String(bytes, StandardCharsets.US_ASCII));
+        return bytesIn(message, tag).map(bytes -> new String(bytes, StandardCharsets.UTF_8));
     }
 
     private static Optional<byte[]> bytesIn(ApiMessage message, int tag) {

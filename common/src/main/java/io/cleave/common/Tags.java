@@ -60,6 +60,12 @@ public final class Tags {
     public static final int LISTED_NAMES = 10_012;
 
     /**
+     * In a gateway's Metadata request without topics, in UTF-8: its client's host, a space, and its id. The response describes the members of
+     * unlisted families to which that client subscribes.
+     */
+    public static final int SUBSCRIBED_BY = 10_013;
+
+    /**
      * In a Produce request: a gateway passes these batches on, so refusals must be worded as stock producers
      * need them. It is empty, or has one byte if the gateway has another connection for carriers, and wants their batches sent back from this one.
      */
@@ -140,7 +146,7 @@ public final class Tags {
     /** With {@link #CLIENT_CONNECTION}, 8 bytes: the connection's age in nanoseconds when the node had answered the greeting. */
     public static final int CLIENT_AGE_WHEN_GREETED = 10_051;
 
-    /** With {@link #CLIENT_CONNECTION}, in UTF-8: the client's host, a space, and its id. They are only shown in its group's description. */
+    /** With {@link #CLIENT_CONNECTION}, in UTF-8: the client's host, a space, and its id. Its groups know it by them. */
     public static final int CLIENT_NAME = 10_065;
 
     /** In a partition of a gateway's Produce request: a byte that is 1 if the batch adds its partition to its transaction, and the transactional id. */

@@ -32,11 +32,11 @@ final class DirectoryMapper {
         } else if (directory instanceof Directory.Managed managed) {
             proto.setManaged(toProto(managed));
         } else if (directory instanceof Directory.ListTopics listTopics) {
-            proto.setListTopics(toProto(listTopics));
+            proto.setListTopics(ListingMapper.toProto(listTopics));
         } else if (directory instanceof Directory.Listed listed) {
-            proto.setListed(toProto(listed));
+            proto.setListed(ListingMapper.toProto(listed));
         } else if (directory instanceof Directory.NotListed notListed) {
-            proto.setNotListed(toProto(notListed));
+            proto.setNotListed(ListingMapper.toProto(notListed));
         } else if (directory instanceof Directory.ListGroups question) {
             proto.getListGroupsBuilder().setId(question.id()).addAllRanges(map(question.ranges(), RingMapper::toProto));
         } else if (directory instanceof Directory.GroupsListed page) {
@@ -118,9 +118,9 @@ final class DirectoryMapper {
         return switch (proto.getKindCase()) {
             case MANAGE -> fromProto(proto.getManage());
             case MANAGED -> fromProto(proto.getManaged());
-            case LIST_TOPICS -> fromProto(proto.getListTopics());
-            case LISTED -> fromProto(proto.getListed());
-            case NOT_LISTED -> fromProto(proto.getNotListed());
+            case LIST_TOPICS -> ListingMapper.fromProto(proto.getListTopics());
+            case LISTED -> ListingMapper.fromProto(proto.getListed());
+            case NOT_LISTED -> ListingMapper.fromProto(proto.getNotListed());
             case LIST_GROUPS ->
                 new Directory.ListGroups(
                         proto.getListGroups().getId(),
@@ -324,7 +324,7 @@ final class DirectoryMapper {
                 proto.getLoggedBytes());
     }
 
-    private static DirectoryProto.TopicInfo toProto(TopicInfo topic) {
+    static DirectoryProto.TopicInfo toProto(TopicInfo topic) {
         return DirectoryProto.TopicInfo.newBuilder()
                 .setName(topic.name())
                 .setLife(topic.life())
@@ -332,7 +332,7 @@ final class DirectoryMapper {
                 .build();
     }
 
-    private static TopicInfo fromProto(DirectoryProto.TopicInfo proto) {
+    static TopicInfo fromProto(DirectoryProto.TopicInfo proto) {
         return new TopicInfo(proto.getName(), proto.getLife(), proto.getPartitions());
     }
 
@@ -437,50 +437,5 @@ final class DirectoryMapper {
             case OUTCOME_TOO_MANY_PRODUCERS -> Outcome.TOO_MANY_PRODUCERS;
             case OUTCOME_UNSPECIFIED, UNRECOGNIZED -> throw new UnknownCaseException("outcome");
         };
-    }
-
-    private static DirectoryProto.ListTopics toProto(Directory.ListTopics listTopics) {
-        return DirectoryProto.ListTopics.newBuilder()
-                .setId(listTopics.id())
-                .setRange(RingMapper.toProto(listTopics.range()))
-                .addAllPrefixes(listTopics.prefixes())
-                .addAllExcluded(listTopics.excluded())
-                .setLimit(listTopics.limit())
-                .build();
-    }
-
-    private static Directory.ListTopics fromProto(DirectoryProto.ListTopics proto) {
-        return new Directory.ListTopics(
-                proto.getId(),
-                RingMapper.fromProto(proto.getRange()),
-                List.copyOf(proto.getPrefixesList()),
-                List.copyOf(proto.getExcludedList()),
-                proto.getLimit());
-    }
-
-    private static DirectoryProto.Listed toProto(Directory.Listed listed) {
-        return DirectoryProto.Listed.newBuilder()
-                .setId(listed.id())
-                .setCovered(RingMapper.toProto(listed.covered()))
-                .addAllTopics(map(listed.topics(), DirectoryMapper::toProto))
-                .build();
-    }
-
-    private static Directory.Listed fromProto(DirectoryProto.Listed proto) {
-        return new Directory.Listed(
-                proto.getId(),
-                RingMapper.fromProto(proto.getCovered()),
-                map(proto.getTopicsList(), DirectoryMapper::fromProto));
-    }
-
-    private static DirectoryProto.NotListed toProto(Directory.NotListed notListed) {
-        return DirectoryProto.NotListed.newBuilder()
-                .setId(notListed.id())
-                .setFirst(notListed.first())
-                .build();
-    }
-
-    private static Directory.NotListed fromProto(DirectoryProto.NotListed proto) {
-        return new Directory.NotListed(proto.getId(), proto.getFirst());
     }
 }

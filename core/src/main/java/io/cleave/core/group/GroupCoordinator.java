@@ -1,5 +1,6 @@
 package io.cleave.core.group;
 
+import io.cleave.core.group.GroupResponse.Subscriber;
 import io.cleave.core.group.GroupResponse.Description;
 import io.cleave.core.ordering.Tenure;
 import io.cleave.core.ring.TransactionRef;
@@ -129,6 +130,10 @@ public final class GroupCoordinator {
                 group.protocolType(),
                 group.phase().protocol(),
                 sessions.subscribers());
+    }
+
+    public List<Subscriber> subscribers() {
+        return sessions.subscribers();
     }
 
     GroupError delete() {

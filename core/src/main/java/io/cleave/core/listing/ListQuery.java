@@ -1,5 +1,7 @@
 package io.cleave.core.listing;
 
+import org.jspecify.annotations.Nullable;
+import io.cleave.core.protocol.Reader;
 import io.cleave.core.Invariant;
 import io.cleave.core.access.Scope;
 import io.cleave.core.protocol.Directory;
@@ -15,9 +17,10 @@ import java.util.List;
  * @param from the lowest hash. A hash means the same after any split or merge, so it serves as the cursor.
  * @param maxBytes the most for all the names together
  * @param timeout after this long, the page ends wherever the listing has got to
+ * @param reader see {@link Directory.ListTopics}
  */
 public record ListQuery(
-        List<String> prefixes, List<String> excluded, long from, int maxNames, int maxBytes, Duration timeout) {
+        List<String> prefixes, List<String> excluded, long from, int maxNames, int maxBytes, Duration timeout, @Nullable Reader reader) {
     public static final long START = Long.MIN_VALUE;
     public static final int MAX_PAGE_NAMES = 10_000;
     public static final int MAX_PAGE_BYTES = 1 << 20;
@@ -29,7 +32,7 @@ public record ListQuery(
     }
 
     public ListQuery(String prefix, long from, int maxNames, int maxBytes, Duration timeout) {
-        this(List.of(prefix), List.of(), from, maxNames, maxBytes, timeout);
+        this(List.of(prefix), List.of(), from, maxNames, maxBytes, timeout, null);
     }
 
     /** The same query, for only those of its topics that a token may see. */
@@ -37,11 +40,16 @@ public record ListQuery(
         List<String> visible = prefixes.stream()
                 .flatMap(prefix -> scope.visibleUnder(prefix).stream())
                 .toList();
-        return new ListQuery(visible, excluded, from, maxNames, maxBytes, timeout);
+        return new ListQuery(visible, excluded, from, maxNames, maxBytes, timeout, reader);
     }
 
     public ListQuery without(List<String> unlisted) {
-        return new ListQuery(prefixes, unlisted, from, maxNames, maxBytes, timeout);
+        return new ListQuery(prefixes, unlisted, from, maxNames, maxBytes, timeout, reader);
+    }
+
+    /** For the names that this query leaves out, and to which that client subscribes. One may come twice, or be no topic's. */
+    public ListQuery excludedButReadBy(Reader client) {
+        return new ListQuery(List.of(), excluded, from, maxNames, maxBytes, timeout, client);
     }
 
     /** For a caller that pages through the topics. */

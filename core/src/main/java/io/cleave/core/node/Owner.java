@@ -134,7 +134,7 @@ public final class Owner implements Logs.Listener {
         keeper = new Keeper(state, environment, settings, store, trimmer, this::lookAfter);
         sweeps = new SweepReporter(state, environment, keeper::report);
         pledger = new RetentionPledger(state, store.keeping, environment.network(), 4 * settings.chunkTopics());
-        names = new NameScanner(state, environment, 4 * settings.chunkTopics());
+        names = new NameScanner(state, environment, groups, 4 * settings.chunkTopics());
         source = new HandoverSource(state, environment);
         replayCache = new ReplayCache(environment, this::rangesToReplay, this::roomToInherit);
         follower = new LogFollower(state, environment, replayCache);

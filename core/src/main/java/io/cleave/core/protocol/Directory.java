@@ -1,5 +1,6 @@
 package io.cleave.core.protocol;
 
+import org.jspecify.annotations.Nullable;
 import io.cleave.core.group.CommittedOffset;
 import io.cleave.core.group.GroupLag;
 import io.cleave.core.group.GroupResponse;
@@ -103,8 +104,10 @@ public sealed interface Directory extends Message {
      * Asks the owner of the range's first hash for up to {@code limit} names, from the start of the range.
      *
      * @param excluded prefixes that only carriers and feeds may have; none below format level 2
+     * @param reader if there is one, the question is for the excluded names to which it subscribes in the range's groups. They come
+     *     without lives or partitions. Builds up to af9bb1b go by the prefixes alone, so there should be none.
      */
-    record ListTopics(long id, HashRange range, List<String> prefixes, List<String> excluded, int limit)
+    record ListTopics(long id, HashRange range, List<String> prefixes, List<String> excluded, int limit, @Nullable Reader reader)
             implements Directory {
         public NotListed refusal() {
             return new NotListed(id, range.first());
@@ -113,7 +116,7 @@ public sealed interface Directory extends Message {
 
     /** Every matching topic in {@code covered}, which is as much of the range's start as the owner got through. */
     record Listed(long id, HashRange covered, List<TopicInfo> topics) implements Directory {
-        /** The most for all the names together. */
+        /** The most for all the names together, unless one group of a reader's has more. */
         public static final int MAX_BYTES = 128 << 10;
     }
 

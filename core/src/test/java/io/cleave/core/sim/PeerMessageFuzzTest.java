@@ -1,5 +1,6 @@
 package io.cleave.core.sim;
 
+import io.cleave.core.protocol.Reader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.FuzzTarget;
@@ -43,7 +44,7 @@ class PeerMessageFuzzTest extends FuzzTarget {
                         List.of(TopicOrder.of(
                                 TopicAction.DELETE, PartitionRef.named("t").inLife(1)))),
                 new Directory.Managed(1, List.of(TopicResult.of(Outcome.OK))),
-                new Directory.ListTopics(1, HashRange.ALL, List.of("t"), List.of(), 1),
+                new Directory.ListTopics(1, HashRange.ALL, List.of("t"), List.of(), 1, new Reader("h", "c", List.of(""))),
                 new Directory.Listed(1, HashRange.ALL, List.of(new TopicInfo("t", 1, 1))),
                 new Directory.NotListed(1, 2),
                 new Control.StaleFence(1, 2));

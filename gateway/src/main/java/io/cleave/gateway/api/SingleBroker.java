@@ -1,5 +1,8 @@
 package io.cleave.gateway.api;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Collection;
 import com.google.common.hash.Hashing;
 import io.cleave.core.ring.Address;
 import io.cleave.gateway.forward.RawMessage;
@@ -52,12 +55,17 @@ public record SingleBroker(Address address, int id, List<Address> others) {
 
     /** Goes from bytes to bytes, since a list of all topics would take several times its size as objects. */
     public RawMessage metadata(RawMessage response) {
+        return metadata(response, List.of());
+    }
+
+    /** @param more topics to add, unless the response has them */
+    RawMessage metadata(RawMessage response, Collection<MetadataResponseTopic> more) {
         short version = response.version();
         ByteBuffer in = response.body();
         ByteArrayOutputStream out = new ByteArrayOutputStream(in.remaining() + 256);
         for (BoundField field : MetadataResponseData.SCHEMAS[version].fields()) {
             if (field.def.name.equals("topics")) {
-                copyTopics(in, out, version);
+                copyTopics(in, lacking(more, in.duplicate(), version), out, version);
                 continue;
             }
             int start = in.position();
@@ -121,12 +129,22 @@ public record SingleBroker(Address address, int id, List<Address> others) {
                 .setPort(address.port());
     }
 
-    private void copyTopics(ByteBuffer in, ByteArrayOutputStream out, short version) {
+    private static List<MetadataResponseTopic> lacking(Collection<MetadataResponseTopic> wanted, ByteBuffer topics, short version) {
+        Map<String, MetadataResponseTopic> byName = new LinkedHashMap<>();
+        wanted.forEach(topic -> byName.put(topic.name(), topic));
+        Readable reader = new ByteBufferAccessor(topics);
+        for (int left = readCount(reader, version); left > 0 && !byName.isEmpty(); left--) {
+            byName.remove(new MetadataResponseTopic(reader, version).name());
+        }
+        return List.copyOf(byName.values());
+    }
+
+    private void copyTopics(ByteBuffer in, List<MetadataResponseTopic> more, ByteArrayOutputStream out, short version) {
         Readable reader = new ByteBufferAccessor(in);
         int count = readCount(reader, version);
-        writeCount(count, out, version);
-        for (int i = 0; i < count; i++) {
-            MetadataResponseTopic topic = new MetadataResponseTopic(reader, version);
+        writeCount(count + more.size(), out, version);
+        for (int i = 0; i < count + more.size(); i++) {
+            MetadataResponseTopic topic = i < count ? new MetadataResponseTopic(reader, version) : more.get(i - count);
             if (isOutOfReach(topic)) {
                 topic.partitions().get(0).setLeaderEpoch(-1);
             } else {

@@ -1,5 +1,8 @@
 package io.cleave.gateway.api;
 
+import org.apache.kafka.common.message.MetadataResponseData;
+import io.cleave.server.kafka.wire.Api;
+import io.cleave.common.ListTags;
 import io.cleave.gateway.forward.Forwarder;
 import io.cleave.gateway.forward.RawMessage;
 import io.cleave.gateway.forward.RetryPolicy;
@@ -79,8 +82,14 @@ public final class TopicLists {
     /** Nodes refuse at once if there are too many topics, and are slow if an owner is away. */
     private void failed(Queue<KafkaRequest> askers, long startedAtNanos) {
         if (System.nanoTime() - startedAtNanos >= POLICY.hold().toNanos()) {
-            askers.removeIf(asker -> OwnerlessTopics.awaitsNextList(asker) && waiting.add(asker));
+            putOff(askers);
+        } else {
+            refuse(askers);
         }
+    }
+
+    private void putOff(Queue<KafkaRequest> askers) {
+        askers.removeIf(asker -> OwnerlessTopics.awaitsNextList(asker) && waiting.add(asker));
         refuse(askers);
     }
 
@@ -89,7 +98,7 @@ public final class TopicLists {
                 .whenCompleteAsync(
                         (list, failure) -> {
                             if (failure == null) {
-                                answerInTurn(askers, list);
+                                answerInTurn(askers, broker, list);
                             } else {
                                 refuse(askers);
                             }
@@ -98,15 +107,42 @@ public final class TopicLists {
     }
 
     /** One at a time, so that the copies stay within the memory for responses. */
-    private void answerInTurn(Queue<KafkaRequest> askers, RawMessage list) {
+    private void answerInTurn(Queue<KafkaRequest> askers, SingleBroker broker, RawMessage list) {
         KafkaRequest asker = askers.poll();
         if (asker == null) {
             startNext();
             return;
         }
+        Runnable next = () -> thread.execute(() -> answerInTurn(askers, broker, list));
+        if (asker.client().dropsTopicsThatAListLacks()) {
+            RawMessage question = RawMessage.of(ListTags.subscribedBy(asker.clientHost(), asker.clientId()), Api.METADATA.newest());
+            forwarder.forward(asker, VerbatimCall.toAnyNode(asker, POLICY)
+                    .withBody(question)
+                    .onAnswer(members -> rewriter.execute(() -> answerWithMembers(asker, broker, list, members, next)))
+                    .onFailure(() -> {
+                        askers.add(asker);
+                        putOff(askers);
+                    }));
+        } else {
+            answer(asker, list, next);
+        }
+    }
+
+    /** @param members describes those of unlisted families to which the client subscribes */
+    private void answerWithMembers(KafkaRequest asker, SingleBroker broker, RawMessage list, RawMessage members, Runnable next) {
+        try {
+            var more = members.parse(new MetadataResponseData()).topics();
+            answer(asker, more.isEmpty() ? list : broker.metadata(list, more), next);
+        } catch (RuntimeException e) {
+            asker.fail(e);
+            next.run();
+        }
+    }
+
+    private void answer(KafkaRequest asker, RawMessage list, Runnable next) {
         Runnable answer = () -> asker.onIoThread(() -> {
             asker.guarded(() -> asker.answer(list));
-            thread.execute(() -> answerInTurn(askers, list));
+            next.run();
         });
         if (responses.take(0, answer)) {
             answer.run();

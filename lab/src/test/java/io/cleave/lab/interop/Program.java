@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Map;
 
 /** A running program of {@code interop/}. One that takes orders answers each line with a line. */
-record Program(Process process, Path errors) implements AutoCloseable {
-    static Program start(String... command) throws IOException {
+public record Program(Process process, Path errors) implements AutoCloseable {
+    public static Program start(String... command) throws IOException {
         Path errors = Files.createTempFile("interop", ".errors");
         var builder = new ProcessBuilder(command).directory(Needs.interop().toFile());
         return new Program(Programs.startTied(builder.redirectError(errors.toFile())), errors);
@@ -59,7 +59,7 @@ record Program(Process process, Path errors) implements AutoCloseable {
     }
 
     /** Waits for it to end. */
-    List<String> allLines() throws IOException {
+    public List<String> allLines() throws IOException {
         List<String> lines = process.inputReader().lines().toList();
         if (Programs.exitCodeOf(process) != 0) {
             throw failure();

@@ -1,5 +1,8 @@
 package io.cleave.lab.kafka;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+import io.cleave.lab.interop.Program;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -45,6 +48,8 @@ class FeedIT {
 
     private static Stock stock;
 
+    private static final Supplier<String> GATEWAY = Suppliers.memoize(() -> stock.cluster().startGateway().address().toString());
+
     @BeforeAll
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
         stock = Stock.start(folder);
@@ -89,7 +94,7 @@ class FeedIT {
                             .add(each.value()));
         }
         assertThat(byJava).isEqualTo(expected);
-        String gateway = stock.cluster().startGateway().address().toString();
+        String gateway = GATEWAY.get();
         Process kcat = new ProcessBuilder(
                         Needs.program("kcat", "kcat"), "-b", gateway, "-C", "-t", "all._all", "-e", "-q", "-K", " ")
                 .start();
@@ -147,6 +152,17 @@ class FeedIT {
             assertThat(admin.listTopics().names().get())
                     .filteredOn(name -> name.startsWith("hidden."))
                     .containsExactly("hidden._all");
+        }
+    }
+
+    @Test
+    void librdkafkaKeepsAnUnlistedMemberThatItNamesWhenItListsAllTopics() throws Exception {
+        cleave(0, "family", "add", "lister.", "--unlisted");
+        Map<String, String> serversByTopic = Map.of("lister.1", stock.cluster().bootstrapServers(), "lister.2", GATEWAY.get());
+        for (var each : serversByTopic.entrySet()) {
+            try (Program lister = Program.start(Needs.PYTHON, "python/confluent_lister.py", each.getValue(), "lister.", each.getKey())) {
+                assertThat(lister.allLines()).containsExactly(each.getKey(), "before after");
+            }
         }
     }
 

@@ -33,6 +33,7 @@ class TagExamplesTest {
             examples.add(tag.getName(), Integer.toString(tag.getInt(null)));
         }
         examples.add("request with a ring version", frame(new MetadataRequestData().setTopics(List.of())));
+        examples.add("question for a client's unlisted topics", frame(ListTags.subscribedBy("/10.0.0.1", "reader")));
         examples.add("request for a page of names", frame(ListTags.request("tenant-", -2)));
         MetadataResponseData response = new MetadataResponseData();
         ListTags.putPage(List.of("tenant-a", "tenant-b"), OptionalLong.of(-3), response);

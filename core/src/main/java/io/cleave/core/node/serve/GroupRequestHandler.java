@@ -1,5 +1,6 @@
 package io.cleave.core.node.serve;
 
+import io.cleave.core.group.GroupResponse.Subscriber;
 import io.cleave.core.group.ClientsChange;
 import io.cleave.core.group.Group;
 import io.cleave.core.group.GroupBroker.Written;
@@ -106,6 +107,11 @@ public final class GroupRequestHandler {
                                 .toList(),
                         served),
                 answer);
+    }
+
+    /** For a group which is served here. */
+    public List<Subscriber> subscribersOf(Group group) {
+        return Objects.requireNonNull(runtime.machineOf(group.hash())).subscribers();
     }
 
     /** For a transaction that is open in a group which is served here. */

@@ -32,11 +32,13 @@ public final class NameScanner {
 
     private final OwnerState state;
     private final NodeEnvironment environment;
+    private final GroupRequestHandler groups;
     private final int topicsPerSlice;
     private final Queue<Asked> queue = new ArrayDeque<>();
     private int unanswered;
 
-    public NameScanner(OwnerState state, NodeEnvironment environment, int topicsPerSlice) {
+    public NameScanner(OwnerState state, NodeEnvironment environment, GroupRequestHandler groups, int topicsPerSlice) {
+        this.groups = groups;
         this.state = state;
         this.environment = environment;
         this.topicsPerSlice = topicsPerSlice;
@@ -74,9 +76,12 @@ public final class NameScanner {
 
     private Directory.Listed scan(Directory.ListTopics question, long lastHeld) {
         long first = question.range().first();
+        HashRange held = new HashRange(first, Math.min(question.range().last(), lastHeld));
+        if (question.reader() != null) {
+            return new ReadersTopics(question, question.reader(), groups).scan(state.topics, held);
+        }
         Matches matches = new Matches(question);
-        long last =
-                state.topics.scan(new HashRange(first, Math.min(question.range().last(), lastHeld)), 0, matches);
+        long last = state.topics.scan(held, 0, matches);
         return new Directory.Listed(question.id(), new HashRange(first, last), matches.topics);
     }
 

@@ -173,6 +173,14 @@ public final class MetadataApi {
             lists.listPage(request, page.get());
             return;
         }
+        Optional<KafkaRequest.Origin> subscriber = ListTags.subscriber(asked, KafkaRequest.Origin::new);
+        if (subscriber.isPresent()) {
+            var found = lists.subscribedBy(subscriber.get(), request);
+            request.after(found, thread, () -> found.join().ifPresentOrElse(
+                    topics -> answerWhenThereIsRoom(request, topics.stream().map(ClusterMetadata.Entry::of).toList(), null, thread),
+                    () -> request.hangUp("its client's subscriptions can't be found just now")));
+            return;
+        }
         if (asked.topics().isEmpty() && request.tags().ringVersion().isPresent()) {
             handleRingQuestion(request, asked, thread);
             return;

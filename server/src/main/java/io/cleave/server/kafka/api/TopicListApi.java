@@ -1,5 +1,10 @@
 package io.cleave.server.kafka.api;
 
+import io.cleave.server.kafka.api.SubscribedMembers.Subscriber;
+import io.cleave.server.kafka.common.TopicDirectory;
+import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.List;
 import io.cleave.common.ListTags;
 import io.cleave.core.listing.ListPage;
 import io.cleave.core.listing.ListQuery;
@@ -41,7 +46,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A stock client's list has every topic outside the unlisted families, or its connection is closed. Metadata has no field for an error of the whole
  * response, and Kafka's admin client takes an entry with an error for a topic, so any other answer would pass for a
- * list.
+ * list. It also has the members of those families to which the client subscribes, if the client would otherwise give them up.
  */
 public final class TopicListApi {
     private static final Logger LOG = LoggerFactory.getLogger(TopicListApi.class);
@@ -70,6 +75,7 @@ public final class TopicListApi {
     private final NodeInfo self;
     private final Supplier<Table> tables;
     private final TopicLister lister;
+    private final SubscribedMembers subscribed;
     private final MemoryPool responses;
     private final ListQuery everything;
     private final ScheduledExecutorService thread;
@@ -90,6 +96,7 @@ public final class TopicListApi {
             NodeInfo self,
             Supplier<Table> tables,
             TopicLister lister,
+            TopicDirectory directory,
             MemoryPool responses,
             Limits limits,
             int maxTopics,
@@ -97,6 +104,7 @@ public final class TopicListApi {
         this.self = self;
         this.tables = tables;
         this.lister = lister;
+        subscribed = new SubscribedMembers(lister, directory);
         this.responses = responses;
         this.thread = thread;
         everything = new ListQuery("", ListQuery.START, Math.max(1, maxTopics), limits.listedNameBytes(), TIMEOUT);
@@ -130,6 +138,15 @@ public final class TopicListApi {
             }
             request.answer(response);
         });
+    }
+
+    /** For a gateway, which adds them to its client's list. */
+    CompletableFuture<Optional<List<TopicInfo>>> subscribedBy(KafkaRequest.Origin client, KafkaRequest request) {
+        List<String> unlisted = tables.get().unlistedPrefixes();
+        if (unlisted.isEmpty()) {
+            return CompletableFuture.completedFuture(Optional.of(List.of()));
+        }
+        return request.memory().awaitTurn().thenCompose(now -> subscribed.of(new Subscriber(client, request.access().scope()), everything.without(unlisted)));
     }
 
     void listAll(KafkaRequest request) {
@@ -192,20 +209,22 @@ public final class TopicListApi {
             return;
         }
         if (page.timedOut()) {
-            String reason = "all topics can't be listed just now, since no owner has answered for hash "
-                    + HashRange.format(page.next().getAsLong()) + " in time";
-            for (KafkaRequest asker : askers) {
-                if (OwnerlessTopics.awaitsNextList(asker)) {
-                    enqueue(asker);
-                } else {
-                    asker.hangUp(reason);
-                }
-            }
+            putOff(askers, "no owner has answered for hash " + HashRange.format(page.next().getAsLong()) + " in time");
         } else {
             refusedUntilNanos.put(query, System.nanoTime() + REFUSAL_STANDS.toNanos());
             refuseAsTooMany(query, askers);
         }
         finishListing();
+    }
+
+    private void putOff(Queue<KafkaRequest> askers, String reason) {
+        for (KafkaRequest asker : askers) {
+            if (OwnerlessTopics.awaitsNextList(asker)) {
+                enqueue(asker);
+            } else {
+                asker.hangUp("all topics can't be listed just now, since " + reason);
+            }
+        }
     }
 
     /**
@@ -219,7 +238,7 @@ public final class TopicListApi {
         private final Table table = tables.get();
         private final long beganAtNanos = System.nanoTime();
 
-        /** The asker whose token has no memory just now. */
+        /** The asker whose token has no memory just now, or whose subscriptions are being looked up. */
         private @Nullable KafkaRequest blocked;
 
         private @Nullable SharedResponse response;
@@ -234,12 +253,17 @@ public final class TopicListApi {
         private SharedResponse responseWith(Optional<NodeInfo> home) {
             if (response == null || !home.equals(homeInResponse)) {
                 homeInResponse = home;
-                response = new SharedResponse(() -> new ClusterMetadata(self, table, home)
-                        .describe(page.topics().stream()
-                                .map(ClusterMetadata.Entry::of)
-                                .toList()));
+                response = new SharedResponse(() -> describe(home, List.of()));
             }
             return response;
+        }
+
+        private MetadataResponseData describe(Optional<NodeInfo> home, List<TopicInfo> members) {
+            Set<String> added = members.stream().map(TopicInfo::name).collect(Collectors.toSet());
+            return new ClusterMetadata(self, table, home)
+                    .describe(Stream.concat(page.topics().stream().filter(topic -> !added.contains(topic.name())), members.stream())
+                            .map(ClusterMetadata.Entry::of)
+                            .toList());
         }
 
         void next() {
@@ -249,14 +273,37 @@ public final class TopicListApi {
             }
             if (asker == null) {
                 finishListing();
+            } else if (!query.excluded().isEmpty() && asker.client().dropsTopicsThatAListLacks()) {
+                addSubscribedMembers(asker);
             } else {
-                answerWhenThereIsRoom(asker);
+                answerWhenThereIsRoom(asker, List.of());
             }
         }
 
-        private void answerWhenThereIsRoom(KafkaRequest asker) {
+        /** As late as can be, since the client may have joined its group while it waited. */
+        private void addSubscribedMembers(KafkaRequest asker) {
             blocked = asker;
-            Runnable granted = () -> thread.execute(() -> answer(asker));
+            var unused = subscribed.of(new Subscriber(asker.origin(), asker.access().scope()), query)
+                    .exceptionally(failure -> Optional.ofNullable(asker.fail(failure)))
+                    .thenAccept(found -> thread.execute(() -> {
+                        if (!asker.equals(blocked)) {
+                            return;
+                        }
+                        blocked = null;
+                        if (found.isPresent()) {
+                            answerWhenThereIsRoom(asker, found.get());
+                        } else {
+                            askers.add(asker);
+                            putOff(askers, "an owner hasn't answered in time");
+                            finishListing();
+                        }
+                    }));
+            makeWayIfDue(asker);
+        }
+
+        private void answerWhenThereIsRoom(KafkaRequest asker, List<TopicInfo> members) {
+            blocked = asker;
+            Runnable granted = () -> thread.execute(() -> answer(asker, members));
             if (asker.memory().shareOf(responses).take(0, granted)) {
                 granted.run();
             } else {
@@ -264,10 +311,10 @@ public final class TopicListApi {
             }
         }
 
-        private void answer(KafkaRequest asker) {
+        private void answer(KafkaRequest asker, List<TopicInfo> members) {
             if (asker.equals(blocked)) {
                 blocked = null;
-                asker.guarded(() -> asker.answer(responseWith(asker.home())));
+                asker.guarded(() -> asker.answer(members.isEmpty() ? responseWith(asker.home()) : new SharedResponse(() -> describe(asker.home(), members))));
                 // By way of the connection's thread, which has charged the budget for the answer by then.
                 asker.onIoThread(() -> thread.execute(this::next));
             }

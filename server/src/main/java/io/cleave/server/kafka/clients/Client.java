@@ -141,6 +141,11 @@ public final class Client {
         return shown.software == Software.CLEAVE || (shown.producer && (isJava() || isLibrdkafka()));
     }
 
+    /** Its consumer gives up a topic that it has named, and its position there, if a list of all topics lacks it. */
+    public boolean dropsTopicsThatAListLacks() {
+        return mayBeLibrdkafka() && !shown.namesKafkaPython && !isNoConsumer();
+    }
+
     /** After three of them its consumer waits for the next periodic refresh, which is minutes away. */
     public boolean givesUpOnMetadataAfterHangUps() {
         return isLibrdkafka();

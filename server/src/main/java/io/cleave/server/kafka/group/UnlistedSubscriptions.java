@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.group;
 
+import io.cleave.core.group.ConsumerTopics;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.group.Bytes;
@@ -11,7 +12,7 @@ import java.util.function.Supplier;
 /** Marks a consumer's subscription if it names a member of an unlisted family. */
 record UnlistedSubscriptions(Supplier<List<String>> prefixes) {
     Subscriptions marked(String protocolType, Subscriptions offered) {
-        List<String> unlisted = protocolType.equals(UnreadPartitions.CONSUMERS) ? prefixes.get() : List.of();
+        List<String> unlisted = protocolType.equals(ConsumerTopics.PROTOCOL_TYPE) ? prefixes.get() : List.of();
         // The topics are the same for each protocol.
         return !unlisted.isEmpty()
                         && offered.byProtocol().values().stream().limit(1).anyMatch(bytes -> namesAny(bytes, unlisted))
@@ -21,17 +22,8 @@ record UnlistedSubscriptions(Supplier<List<String>> prefixes) {
 
     private static boolean namesAny(Bytes subscription, List<String> unlisted) {
         try {
-            ByteReader in = UnreadPartitions.afterVersion(subscription);
-            for (int left = in.int32(); left > 0; left--) {
-                String topic = UnreadPartitions.name(in);
-                if (unlisted.stream()
-                        .anyMatch(prefix -> topic.startsWith(prefix)
-                                && !topic.equals(prefix)
-                                && !topic.equals(Family.feedName(prefix)))) {
-                    return true;
-                }
-            }
-            return false;
+            return !ConsumerTopics.inSubscription(subscription, topic -> unlisted.stream()
+                    .noneMatch(prefix -> topic.startsWith(prefix) && !topic.equals(prefix) && !topic.equals(Family.feedName(prefix))));
         } catch (MalformedException unreadable) {
             return false;
         }

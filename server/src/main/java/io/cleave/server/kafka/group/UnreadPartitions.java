@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.group;
 
+import io.cleave.core.group.ConsumerTopics;
 import io.cleave.core.access.Permission;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.MalformedException;
@@ -23,8 +24,6 @@ import java.util.concurrent.CompletableFuture;
  * rebalance when it sees a topic appear or grow, but a new process takes the topics as it finds them.
  */
 record UnreadPartitions(GroupCalls calls, TopicDirectory directory) {
-    static final String CONSUMERS = "consumer";
-
     /** Only so many topics are looked up. */
     private static final int MAX_TOPICS = 4096;
 
@@ -34,7 +33,7 @@ record UnreadPartitions(GroupCalls calls, TopicDirectory directory) {
     CompletableFuture<Boolean> existFor(KafkaRequest request, GroupRequest.Join join) {
         if (join.sender().instanceId().isEmpty()
                 || !join.sender().memberId().isEmpty()
-                || !join.protocolType().equals(CONSUMERS)
+                || !join.protocolType().equals(ConsumerTopics.PROTOCOL_TYPE)
                 || !request.access().scope().permits(Permission.USE_GROUP, join.groupId())) {
             return NONE;
         }
@@ -70,45 +69,29 @@ record UnreadPartitions(GroupCalls calls, TopicDirectory directory) {
                         .anyMatch(topic -> assigned.getOrDefault(topic.name(), 0) < topic.partitions()));
     }
 
-    /** Each with a count of 0. Every version of a subscription begins with its number and a list of topics. */
+    /** Each with a count of 0. */
     private static Map<String, Integer> subscribedTopics(KafkaRequest request, Bytes subscription) {
         Map<String, Integer> topics = new HashMap<>();
-        ByteReader in = afterVersion(subscription);
-        for (int left = Math.min(in.int32(), MAX_TOPICS); left > 0; left--) {
-            String name = name(in);
+        int[] seen = {0};
+        ConsumerTopics.inSubscription(subscription, name -> {
             if (mayLookUp(request, name)) {
                 topics.put(name, 0);
             }
-        }
+            return ++seen[0] < MAX_TOPICS;
+        });
         return topics;
     }
 
     private static void count(KafkaRequest request, Bytes assignment, Map<String, Integer> assigned) {
-        if (assignment.size() == 0) {
-            return;
-        }
-        ByteReader in = afterVersion(assignment);
-        for (int left = in.int32(); left > 0; left--) {
-            String name = name(in);
-            int partitions = in.int32();
-            in.slice(partitions * Integer.BYTES);
+        ConsumerTopics.inAssignment(assignment, (name, partitions) -> {
             if (assigned.containsKey(name) || (assigned.size() < MAX_TOPICS && mayLookUp(request, name))) {
                 assigned.merge(name, partitions, Integer::sum);
             }
-        }
+            return true;
+        });
     }
 
     private static boolean mayLookUp(KafkaRequest request, String topic) {
         return TopicNames.isLegal(topic) && request.access().scope().permits(Permission.DESCRIBE, topic);
-    }
-
-    static ByteReader afterVersion(Bytes bytes) {
-        ByteReader in = new ByteReader(bytes.array());
-        in.slice(Short.BYTES);
-        return in;
-    }
-
-    static String name(ByteReader in) {
-        return new String(in.raw(in.int8() << Byte.SIZE | in.int8()), StandardCharsets.UTF_8);
     }
 }

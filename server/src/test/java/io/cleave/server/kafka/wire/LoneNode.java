@@ -107,8 +107,7 @@ final class LoneNode implements ConnectionHandler, Clock {
     private final Node node;
     private final TopicDirectory directory;
     private final TopicLister lister = new TopicLister(this::loopBack, this, () -> TABLE, () -> {}, thread);
-    private final TopicListApi lists =
-            new TopicListApi(INFO, () -> TABLE, lister, budgets.responses(), Limits.SMALL, 1000, thread);
+    private final TopicListApi lists;
     private final Controller controller;
     private final Caller caller;
     private final Fetcher fetcher;
@@ -137,6 +136,7 @@ final class LoneNode implements ConnectionHandler, Clock {
                         new KafkaBatchFormat()));
         node.tableChanged(TABLE);
         directory = new TopicDirectory(0, node, this::loopBack, () -> TABLE, thread);
+        lists = new TopicListApi(INFO, () -> TABLE, lister, directory, budgets.responses(), Limits.SMALL, 1000, thread);
         fetcher = new Fetcher(
                 new FetchApi(
                         node,
