@@ -1,6 +1,5 @@
 package io.cleave.common;
 
-import java.util.function.BiFunction;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.listing.ListQuery;
 import java.nio.ByteBuffer;
@@ -8,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiFunction;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -48,7 +48,8 @@ public final class ListTags {
     }
 
     public static MetadataRequestData subscribedBy(String host, String clientId) {
-        MetadataRequestData request = new MetadataRequestData().setTopics(List.of()).setAllowAutoTopicCreation(false);
+        MetadataRequestData request =
+                new MetadataRequestData().setTopics(List.of()).setAllowAutoTopicCreation(false);
         request.unknownTaggedFields().add(text(Tags.SUBSCRIBED_BY, host + SEPARATOR + clientId));
         return request;
     }

@@ -1,6 +1,7 @@
 package io.cleave.core.format;
 
 import static io.cleave.core.format.Format.map;
+
 import io.cleave.core.proto.DirectoryProto;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.Reader;
@@ -19,7 +20,10 @@ final class ListingMapper {
                 .setLimit(listTopics.limit());
         Reader reader = listTopics.reader();
         if (reader != null) {
-            proto.getReaderBuilder().setHost(reader.host()).setClientId(reader.clientId()).addAllGroupPrefixes(reader.groupPrefixes());
+            proto.getReaderBuilder()
+                    .setHost(reader.host())
+                    .setClientId(reader.clientId())
+                    .addAllGroupPrefixes(reader.groupPrefixes());
         }
         return proto.build();
     }
@@ -32,7 +36,9 @@ final class ListingMapper {
                 List.copyOf(proto.getPrefixesList()),
                 List.copyOf(proto.getExcludedList()),
                 proto.getLimit(),
- proto.hasReader() ? new Reader(reader.getHost(), reader.getClientId(), List.copyOf(reader.getGroupPrefixesList())) : null);
+                proto.hasReader()
+                        ? new Reader(reader.getHost(), reader.getClientId(), List.copyOf(reader.getGroupPrefixesList()))
+                        : null);
     }
 
     static DirectoryProto.Listed toProto(Directory.Listed listed) {

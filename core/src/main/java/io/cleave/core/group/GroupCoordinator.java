@@ -1,7 +1,7 @@
 package io.cleave.core.group;
 
-import io.cleave.core.group.GroupResponse.Subscriber;
 import io.cleave.core.group.GroupResponse.Description;
+import io.cleave.core.group.GroupResponse.Subscriber;
 import io.cleave.core.ordering.Tenure;
 import io.cleave.core.ring.TransactionRef;
 import java.util.List;

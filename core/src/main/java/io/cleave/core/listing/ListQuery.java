@@ -1,13 +1,13 @@
 package io.cleave.core.listing;
 
-import org.jspecify.annotations.Nullable;
-import io.cleave.core.protocol.Reader;
 import io.cleave.core.Invariant;
 import io.cleave.core.access.Scope;
 import io.cleave.core.protocol.Directory;
+import io.cleave.core.protocol.Reader;
 import io.cleave.core.ring.TopicNames;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks for one page of topics' names, in the order of their hashes.
@@ -20,7 +20,13 @@ import java.util.List;
  * @param reader see {@link Directory.ListTopics}
  */
 public record ListQuery(
-        List<String> prefixes, List<String> excluded, long from, int maxNames, int maxBytes, Duration timeout, @Nullable Reader reader) {
+        List<String> prefixes,
+        List<String> excluded,
+        long from,
+        int maxNames,
+        int maxBytes,
+        Duration timeout,
+        @Nullable Reader reader) {
     public static final long START = Long.MIN_VALUE;
     public static final int MAX_PAGE_NAMES = 10_000;
     public static final int MAX_PAGE_BYTES = 1 << 20;

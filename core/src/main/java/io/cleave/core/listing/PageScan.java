@@ -173,7 +173,8 @@ final class PageScan {
         question.repeatAtNanos = nowNanos + REPEAT_AFTER_SILENCE_NANOS;
         network.send(
                 owner.info().peer(),
-                new Directory.ListTopics(id, question.range, query.prefixes(), query.excluded(), query.maxNames(), query.reader()));
+                new Directory.ListTopics(
+                        id, question.range, query.prefixes(), query.excluded(), query.maxNames(), query.reader()));
     }
 
     private static boolean isDue(Question question, long nowNanos) {

@@ -119,7 +119,7 @@ public final class Owner implements Logs.Listener {
         TopicStore store = new TopicStore(state, environment, settings.memory(), quotas, checkpointer::cutEntry);
         producers = new ProducerMemory(state, settings.memory());
         handler = new RequestHandler(state, environment, producers, waiting, store, latencies, grants, this::carry);
-        carriers = new Carriers(state, environment, handler, store);
+        carriers = new Carriers(state, environment, handler, store, settings.relayBytes() / 2);
         feeds = new Feeds(state, environment, handler, store);
         uptime = new ClusterUptime(state, environment);
         TopicOrdering ordering = new TopicOrdering(state, store, uptime, environment.clock());

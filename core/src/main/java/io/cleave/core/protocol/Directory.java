@@ -1,6 +1,5 @@
 package io.cleave.core.protocol;
 
-import org.jspecify.annotations.Nullable;
 import io.cleave.core.group.CommittedOffset;
 import io.cleave.core.group.GroupLag;
 import io.cleave.core.group.GroupResponse;
@@ -13,6 +12,7 @@ import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.rollback.Acknowledged;
 import io.cleave.core.topic.TopicInfo;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Lets any node answer a stock client's questions about topics that other nodes own. */
 public sealed interface Directory extends Message {
@@ -107,8 +107,13 @@ public sealed interface Directory extends Message {
      * @param reader if there is one, the question is for the excluded names to which it subscribes in the range's groups. They come
      *     without lives or partitions. Builds up to af9bb1b go by the prefixes alone, so there should be none.
      */
-    record ListTopics(long id, HashRange range, List<String> prefixes, List<String> excluded, int limit, @Nullable Reader reader)
-            implements Directory {
+    record ListTopics(
+            long id,
+            HashRange range,
+            List<String> prefixes,
+            List<String> excluded,
+            int limit,
+            @Nullable Reader reader) implements Directory {
         public NotListed refusal() {
             return new NotListed(id, range.first());
         }

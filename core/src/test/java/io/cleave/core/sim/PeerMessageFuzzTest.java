@@ -1,6 +1,5 @@
 package io.cleave.core.sim;
 
-import io.cleave.core.protocol.Reader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.FuzzTarget;
@@ -11,6 +10,7 @@ import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.Gossip;
 import io.cleave.core.protocol.Message;
+import io.cleave.core.protocol.Reader;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
 import io.cleave.core.ring.Address;
@@ -44,7 +44,8 @@ class PeerMessageFuzzTest extends FuzzTarget {
                         List.of(TopicOrder.of(
                                 TopicAction.DELETE, PartitionRef.named("t").inLife(1)))),
                 new Directory.Managed(1, List.of(TopicResult.of(Outcome.OK))),
-                new Directory.ListTopics(1, HashRange.ALL, List.of("t"), List.of(), 1, new Reader("h", "c", List.of(""))),
+                new Directory.ListTopics(
+                        1, HashRange.ALL, List.of("t"), List.of(), 1, new Reader("h", "c", List.of(""))),
                 new Directory.Listed(1, HashRange.ALL, List.of(new TopicInfo("t", 1, 1))),
                 new Directory.NotListed(1, 2),
                 new Control.StaleFence(1, 2));

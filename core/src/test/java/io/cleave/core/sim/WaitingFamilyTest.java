@@ -40,7 +40,7 @@ class WaitingFamilyTest {
         Scenario.idle(s -> {
             NodeHost owner = s.cluster.nodes.get(0);
             NodeHost far = s.cluster.nodes.get(1);
-            List<String> carriers = twoPrefixes(s, owner, UnaryOperator.identity());
+            List<String> carriers = prefixes(s, owner, UnaryOperator.identity(), 2);
             carriers.forEach(name -> create(s, name, 1, TopicSetting.CARRIER));
             lose(s, Carried.Errands.class, far);
             Append large = append(carriers.get(0), memberOn(s, far), 80_000);
@@ -58,6 +58,115 @@ class WaitingFamilyTest {
             s.world.runFor(4 * SECOND);
             s.loseNothing();
         });
+    }
+
+    @Test
+    void manyCarriersThatWaitForPromisesDelayNoOtherHoweverOftenTheirProducersRetry() {
+        Scenario.idle(s -> {
+            Crowd crowd = new Crowd(s);
+            lose(s, Carried.Errands.class, crowd.far);
+            crowd.write();
+            s.world.runFor(2 * SECOND);
+
+            for (int retry = 0; retry < 4; retry++) {
+                crowd.write();
+                crowd.demandThatAnotherGoesOn();
+                s.world.runFor(2 * SECOND);
+            }
+            assertThat(crowd.unanswered).as("requests that keep their memory").isLessThan(4);
+            s.loseNothing();
+            s.world.runFor(SECOND);
+            assertThat(s.appendAll(crowd.owner, List.of(append(crowd.names.get(1), crowd.member, 1))))
+                    .extracting(Appended::outcome)
+                    .containsExactly(Outcome.OK);
+        });
+    }
+
+    @Test
+    void norDoThoseWithStoredBatchesWhichTheyReadBackAndDeliverOnce() {
+        Scenario.idle(s -> {
+            Crowd crowd = new Crowd(s);
+            loseAllButPromises(s, crowd.far);
+            crowd.write();
+            s.world.runFor(7 * SECOND);
+
+            crowd.demandThatAnotherGoesOn();
+            assertThat(crowd.unanswered).isGreaterThan(10);
+            s.loseNothing();
+            s.world.runFor(5 * SECOND);
+            assertThat(crowd.unanswered).isZero();
+            assertThat(endOf(s, CarriedRecord.refOf(crowd.member))).isEqualTo(crowd.acknowledgedRecords);
+        });
+    }
+
+    @Test
+    void anHeirThatGivesItsCarrierAwayInMidReadDeliversNothingAheadOfWhatItHasDropped() {
+        Scenario.idle(s -> {
+            NodeHost first = s.cluster.nodes.get(0);
+            NodeHost far = s.cluster.nodes.get(1);
+            int member = memberOn(s, far);
+            String carrier = prefixes(s, first, UnaryOperator.identity(), 1).get(0);
+            create(s, carrier, 1, TopicSetting.CARRIER);
+            loseAllButPromises(s, far);
+            Append large = append(carrier, member, 80_000);
+            first.call(broker -> broker.append(Broker.NO_RING, List.of(large, large, large), results -> {}));
+            s.world.runFor(SECOND);
+            s.cluster.fakeLogs().stalledReads = 1;
+            first.crash();
+            s.world.runFor(12 * SECOND);
+
+            s.startMerge(s.partitionOf(carrier).id(), -1);
+            s.world.runFor(3 * SECOND);
+            s.loseNothing();
+            s.world.runFor(40 * SECOND);
+
+            assertThat(endOf(s, PartitionRef.named(carrier))).isEqualTo(240_000);
+            assertThat(endOf(s, CarriedRecord.refOf(member))).isEqualTo(240_000);
+            s.cluster.fakeLogs().stalledReads = 0;
+            first.start();
+        });
+    }
+
+    /** So many carriers with one large batch each that their parts would take all of their owner's memory for that. */
+    private static final class Crowd {
+        private static final int RECORDS = 80_000;
+
+        final NodeHost owner;
+        final NodeHost far;
+        final List<String> names;
+        final int member;
+        int unanswered;
+        long acknowledgedRecords;
+        private final Scenario s;
+
+        Crowd(Scenario s) {
+            this.s = s;
+            owner = s.cluster.nodes.get(0);
+            far = s.cluster.nodes.get(1);
+            member = memberOn(s, far);
+            names = prefixes(s, owner, UnaryOperator.identity(), 80);
+            names.forEach(name -> create(s, name, 1, TopicSetting.CARRIER));
+        }
+
+        void write() {
+            ByteBuffer batch = batch(member, RECORDS);
+            for (String name : names.subList(1, names.size())) {
+                unanswered++;
+                owner.call(broker -> broker.append(Broker.NO_RING, List.of(append(name, batch, RECORDS)), results -> {
+                    unanswered--;
+                    acknowledgedRecords += results.get(0).outcome() == Outcome.OK ? RECORDS : 0;
+                }));
+            }
+        }
+
+        void demandThatAnotherGoesOn() {
+            s.world.runFor(200 * MS);
+            List<Appended> told = new ArrayList<>();
+            Append small = append(names.get(0), memberOn(s, owner), 1);
+            owner.call(broker -> broker.append(Broker.NO_RING, List.of(small), told::addAll));
+            s.world.runFor(200 * MS);
+            assertThat(told).extracting(Appended::outcome).containsExactly(Outcome.OK);
+        }
     }
 
     @Test
@@ -97,7 +206,7 @@ class WaitingFamilyTest {
         Scenario.idle(s -> {
             NodeHost owner = s.cluster.nodes.get(0);
             NodeHost far = s.cluster.nodes.get(1);
-            List<String> prefixes = twoPrefixes(s, owner, Family::feedName);
+            List<String> prefixes = prefixes(s, owner, Family::feedName, 2);
             PartitionRef busy = declare(s, prefixes.get(0), 1);
             PartitionRef quiet = declare(s, prefixes.get(1), 1);
             lose(s, Fed.Receipts.class, far);
@@ -134,15 +243,23 @@ class WaitingFamilyTest {
         s.world.runFor(20 * MS);
     }
 
+    private static void loseAllButPromises(Scenario s, NodeHost to) {
+        s.wire.drop(packet -> packet.to().equals(to.address())
+                && packet.message() instanceof Carried.Errands sent
+                && sent.errands().stream()
+                        .noneMatch(
+                                errand -> errand.bytes() > 0 && errand.pieces().isEmpty()));
+    }
+
     private static void lose(Scenario s, Class<?> kind, NodeHost to) {
         s.wire.drop(packet -> kind.isInstance(packet.message()) && packet.to().equals(to.address()));
     }
 
-    private static List<String> twoPrefixes(Scenario s, NodeHost owner, UnaryOperator<String> topicOf) {
+    private static List<String> prefixes(Scenario s, NodeHost owner, UnaryOperator<String> topicOf, int count) {
         return IntStream.range(100, 1000)
                 .mapToObj(number -> CarriedRecord.CARRIER + number)
                 .filter(prefix -> s.ownerOf(topicOf.apply(prefix)).id() == owner.id())
-                .limit(2)
+                .limit(count)
                 .toList();
     }
 
@@ -173,7 +290,14 @@ class WaitingFamilyTest {
     }
 
     private static Append append(String topic, int member, int records) {
-        ByteBuffer batch = CarriedRecord.batchOf(Collections.nCopies(records, new CarriedRecord(member, 0, 0)));
+        return append(topic, batch(member, records), records);
+    }
+
+    private static ByteBuffer batch(int member, int records) {
+        return CarriedRecord.batchOf(Collections.nCopies(records, new CarriedRecord(member, 0, 0)));
+    }
+
+    private static Append append(String topic, ByteBuffer batch, int records) {
         return new Append(PartitionRef.named(topic), true, Append.NO_PRODUCER, 0, -1, records, 0, batch);
     }
 

@@ -1,15 +1,15 @@
 package io.cleave.gateway.api;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Collection;
 import com.google.common.hash.Hashing;
 import io.cleave.core.ring.Address;
 import io.cleave.gateway.forward.RawMessage;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.DescribeClusterResponseData;
@@ -129,7 +129,8 @@ public record SingleBroker(Address address, int id, List<Address> others) {
                 .setPort(address.port());
     }
 
-    private static List<MetadataResponseTopic> lacking(Collection<MetadataResponseTopic> wanted, ByteBuffer topics, short version) {
+    private static List<MetadataResponseTopic> lacking(
+            Collection<MetadataResponseTopic> wanted, ByteBuffer topics, short version) {
         Map<String, MetadataResponseTopic> byName = new LinkedHashMap<>();
         wanted.forEach(topic -> byName.put(topic.name(), topic));
         Readable reader = new ByteBufferAccessor(topics);

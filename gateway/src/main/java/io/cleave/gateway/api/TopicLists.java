@@ -1,7 +1,5 @@
 package io.cleave.gateway.api;
 
-import org.apache.kafka.common.message.MetadataResponseData;
-import io.cleave.server.kafka.wire.Api;
 import io.cleave.common.ListTags;
 import io.cleave.gateway.forward.Forwarder;
 import io.cleave.gateway.forward.RawMessage;
@@ -9,6 +7,7 @@ import io.cleave.gateway.forward.RetryPolicy;
 import io.cleave.gateway.forward.VerbatimCall;
 import io.cleave.server.kafka.api.OwnerlessTopics;
 import io.cleave.server.kafka.memory.MemoryPool;
+import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -19,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.apache.kafka.common.message.MetadataResponseData;
 
 /**
  * Gets lists of all topics from the nodes, one list at a time, since each can take tens of megabytes. The requests that
@@ -115,21 +115,26 @@ public final class TopicLists {
         }
         Runnable next = () -> thread.execute(() -> answerInTurn(askers, broker, list));
         if (asker.client().dropsTopicsThatAListLacks()) {
-            RawMessage question = RawMessage.of(ListTags.subscribedBy(asker.clientHost(), asker.clientId()), Api.METADATA.newest());
-            forwarder.forward(asker, VerbatimCall.toAnyNode(asker, POLICY)
-                    .withBody(question)
-                    .onAnswer(members -> rewriter.execute(() -> answerWithMembers(asker, broker, list, members, next)))
-                    .onFailure(() -> {
-                        askers.add(asker);
-                        putOff(askers);
-                    }));
+            RawMessage question =
+                    RawMessage.of(ListTags.subscribedBy(asker.clientHost(), asker.clientId()), Api.METADATA.newest());
+            forwarder.forward(
+                    asker,
+                    VerbatimCall.toAnyNode(asker, POLICY)
+                            .withBody(question)
+                            .onAnswer(members ->
+                                    rewriter.execute(() -> answerWithMembers(asker, broker, list, members, next)))
+                            .onFailure(() -> {
+                                askers.add(asker);
+                                putOff(askers);
+                            }));
         } else {
             answer(asker, list, next);
         }
     }
 
     /** @param members describes those of unlisted families to which the client subscribes */
-    private void answerWithMembers(KafkaRequest asker, SingleBroker broker, RawMessage list, RawMessage members, Runnable next) {
+    private void answerWithMembers(
+            KafkaRequest asker, SingleBroker broker, RawMessage list, RawMessage members, Runnable next) {
         try {
             var more = members.parse(new MetadataResponseData()).topics();
             answer(asker, more.isEmpty() ? list : broker.metadata(list, more), next);

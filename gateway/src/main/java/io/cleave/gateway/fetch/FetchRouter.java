@@ -376,20 +376,25 @@ public final class FetchRouter implements Activity {
     private void answerInTurn(OpenFetch fetch) {
         fetch.isAnswering = true;
         giveExtraBack();
-        if (responses.take(fetch.maxBytes, () -> thread.execute(() -> answer(fetch)))) {
-            answer(fetch);
+        MemoryPool pool = fetch.request.memory().forRecords(responses, readyBytes());
+        if (pool.take(fetch.maxBytes, () -> thread.execute(() -> answer(fetch, pool)))) {
+            answer(fetch, pool);
         } else if (!memory.hasRoomForResults()) {
             subscription.dropResults();
         }
     }
 
-    private void answer(OpenFetch fetch) {
+    private long readyBytes() {
+        return subscription.ready().stream()
+                .mapToLong(ReaderCursor::resultBytes)
+                .sum();
+    }
+
+    private void answer(OpenFetch fetch, MemoryPool pool) {
         if (fetch.equals(current)) {
             current = null;
             // A response seldom waits for more than one owner's share.
-            long bytes = subscription.ready().stream()
-                    .mapToLong(ReaderCursor::resultBytes)
-                    .sum();
+            long bytes = readyBytes();
             appetite.answered(
                     bytes < MIN_POLL_BYTES / 2
                             ? 0
@@ -404,6 +409,6 @@ public final class FetchRouter implements Activity {
             }
         }
         // By way of the connection's thread, which has charged the budget for the response by then.
-        fetch.request.onIoThread(() -> responses.giveBack(fetch.maxBytes));
+        fetch.request.onIoThread(() -> pool.giveBack(fetch.maxBytes));
     }
 }

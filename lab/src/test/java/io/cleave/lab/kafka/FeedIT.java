@@ -1,16 +1,15 @@
 package io.cleave.lab.kafka;
 
-import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
-import io.cleave.lab.interop.Program;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Suppliers;
 import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.lab.Needs;
 import io.cleave.lab.cluster.ServerProcess;
 import io.cleave.lab.command.CleaveCommand;
+import io.cleave.lab.interop.Program;
 import io.cleave.server.admin.api.AdminClient;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -48,7 +48,8 @@ class FeedIT {
 
     private static Stock stock;
 
-    private static final Supplier<String> GATEWAY = Suppliers.memoize(() -> stock.cluster().startGateway().address().toString());
+    private static final Supplier<String> GATEWAY =
+            Suppliers.memoize(() -> stock.cluster().startGateway().address().toString());
 
     @BeforeAll
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
@@ -158,9 +159,11 @@ class FeedIT {
     @Test
     void librdkafkaKeepsAnUnlistedMemberThatItNamesWhenItListsAllTopics() throws Exception {
         cleave(0, "family", "add", "lister.", "--unlisted");
-        Map<String, String> serversByTopic = Map.of("lister.1", stock.cluster().bootstrapServers(), "lister.2", GATEWAY.get());
+        Map<String, String> serversByTopic =
+                Map.of("lister.1", stock.cluster().bootstrapServers(), "lister.2", GATEWAY.get());
         for (var each : serversByTopic.entrySet()) {
-            try (Program lister = Program.start(Needs.PYTHON, "python/confluent_lister.py", each.getValue(), "lister.", each.getKey())) {
+            try (Program lister = Program.start(
+                    Needs.PYTHON, "python/confluent_lister.py", each.getValue(), "lister.", each.getKey())) {
                 assertThat(lister.allLines()).containsExactly(each.getKey(), "before after");
             }
         }

@@ -169,7 +169,8 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         TopicLister lister = new TopicLister(
                 context.peers(), SystemClock.INSTANCE, tables, context.tables()::refresh, listingThread);
         int maxListed = context.config().number(Setting.MAX_LISTED_TOPICS);
-        lists = new TopicListApi(self, tables, lister, directory, budgets.responses(), limits, maxListed, listingThread);
+        lists = new TopicListApi(
+                self, tables, lister, directory, budgets.responses(), limits, maxListed, listingThread);
         metadata = new MetadataApi(
                 self, tables, context.tables()::refresh, directory, lists, ringUpdates, ringWaits, budgets.responses());
         TopicCreator creator = new TopicCreator(directory);

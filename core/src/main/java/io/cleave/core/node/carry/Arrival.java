@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class Arrival {
     final String carrier;
     final Append append;
+    final int bytes;
     final long atNanos;
 
     /** Null until the batch has been divided. */
@@ -35,6 +36,7 @@ final class Arrival {
     Arrival(String carrier, Append append, long atNanos, Consumer<Appended> answer) {
         this.carrier = carrier;
         this.append = append;
+        bytes = append.batch().remaining();
         this.atNanos = atNanos;
         this.answer = answer;
     }

@@ -37,6 +37,9 @@ final class Carrier {
 
     private static final long MAX_INHERITED_HEAP_BYTES = 8 << 20;
 
+    /** Refused producers try again by then, and mustn't find that their carrier's wait has been forgotten. */
+    private static final long RETRIES_COME_NANOS = Duration.ofSeconds(10).toNanos();
+
     private static final int PART_HEADER_BYTES = 61;
 
     private record Waiter(Arrival arrival, Appended result, long end) {}
@@ -47,7 +50,7 @@ final class Carrier {
     private final RequestHandler handler;
     private final TopicStore store;
     private final Courier<Carried.Errand, Carried.Reply> courier;
-    private final InheritedBatches<KeyedParts> inherited;
+    private final Holdup holdup;
 
     /** In the order of their arrival, in which they pass through the three. */
     private final Queue<Arrival> unasked = new ArrayDeque<>();
@@ -57,9 +60,16 @@ final class Carrier {
 
     private CarrierCursor cursor;
     private Deliveries deliveries;
+    private InheritedBatches<KeyedParts> inherited;
     private long cursorDueNanos;
     private long undurableHeapBytes;
+    private long unstoredBytes;
+    private int undurableBatches;
     private long lossVersion;
+    private long lastArrivalNanos;
+    private long lastDeliveredTo;
+    private boolean isWaiting;
+    private boolean hasLetGo;
 
     Carrier(
             Topic topic,
@@ -77,14 +87,16 @@ final class Carrier {
         lossVersion = state.firstSettingsVersion();
         // No loss has this version, so the first step begins a stream.
         cursor = Objects.requireNonNullElse(topic.cursor(), new CarrierCursor(0, -1, topic.end()));
-        deliveries = new Deliveries(cursor, courier);
+        holdup = new Holdup(courier, environment.clock());
+        deliverFrom(cursor.deliveredTo());
+        lastArrivalNanos = environment.clock().nanos();
+        cursorDueNanos = lastArrivalNanos + CURSOR_INTERVAL_NANOS;
+    }
+
+    private void deliverFrom(long offset) {
+        deliveries = new Deliveries(new CarrierCursor(cursor.stream(), cursor.lossVersion(), offset), courier, holdup);
         inherited = new InheritedBatches<>(
-                topic,
-                cursor.deliveredTo(),
-                state,
-                environment,
-                new UndeliveredBatches(topic.ref(), deliveries, environment));
-        cursorDueNanos = environment.clock().nanos() + CURSOR_INTERVAL_NANOS;
+                topic, offset, state, environment, new UndeliveredBatches(topic.ref(), deliveries, environment));
     }
 
     /** A repeat asks no member, or it could create one that has been deleted since. */
@@ -93,6 +105,8 @@ final class Carrier {
             arrival.obstacle = Outcome.NOT_OWNER;
         }
         unasked.add(arrival);
+        unstoredBytes += arrival.bytes;
+        lastArrivalNanos = arrival.atNanos;
     }
 
     String name() {
@@ -100,7 +114,41 @@ final class Carrier {
     }
 
     long heapBytes() {
-        return undurableHeapBytes + deliveries.heapBytes();
+        return undurableHeapBytes
+                + deliveries.heapBytes()
+                + (hasLetGo && inherited.isReading() ? InheritedBatches.HEAP_BYTES_PER_READ : 0);
+    }
+
+    /** With the batches as they came, whose requests keep other requests' memory. */
+    long allBytes() {
+        return heapBytes() + unstoredBytes;
+    }
+
+    /** Whether a member has kept it waiting for long, and still does. */
+    boolean isWaiting() {
+        return isWaiting;
+    }
+
+    /** Says whether it {@link #isWaiting} from now on, and wasn't before. */
+    boolean beginsToWait(long patienceNanos) {
+        boolean begins = !isWaiting && holdup.hasLasted(patienceNanos);
+        isWaiting |= begins;
+        return begins;
+    }
+
+    /** Frees its memory. It will {@linkplain #readBack read back} what it has stored, as an heir would. */
+    void letGo() {
+        refuseUnstored();
+        if (deliveries.heapBytes() > 0 && undurableBatches == 0 && !deliveries.hasGap()) {
+            deliveries.stop();
+            deliverFrom(deliveries.deliveredTo());
+            hasLetGo = true;
+        }
+    }
+
+    /** For when there is memory for that. Returns when to be called again. */
+    long readBack(long nowNanos) {
+        return deliveries.heapBytes() > MAX_INHERITED_HEAP_BYTES ? Long.MAX_VALUE : inherited.step(nowNanos);
     }
 
     boolean isIdle() {
@@ -108,7 +156,8 @@ final class Carrier {
                 && asked.isEmpty()
                 && stored.isEmpty()
                 && (deliveries.deliveredTo() == topic.end() || isLeftToNextOwner())
-                && !hasCursorToStore();
+                && !hasCursorToStore()
+                && !(holdup.hasLasted(0) && environment.clock().nanos() - lastArrivalNanos < RETRIES_COME_NANOS);
     }
 
     Optional<String> trouble(long nowNanos) {
@@ -117,7 +166,13 @@ final class Carrier {
 
     /** Returns when to be called again. */
     long step(long nowNanos) {
-        long wakeAt = deliveries.heapBytes() > MAX_INHERITED_HEAP_BYTES ? Long.MAX_VALUE : inherited.step(nowNanos);
+        if (deliveries.deliveredTo() != lastDeliveredTo) {
+            lastDeliveredTo = deliveries.deliveredTo();
+            holdup.end();
+        }
+        isWaiting &= holdup.hasLasted(0);
+        // An heir needn't wait for memory, or the batches that come meanwhile could keep it from ever reading.
+        long wakeAt = hasLetGo || isWaiting ? Long.MAX_VALUE : readBack(nowNanos);
         if (lossVersion != state.firstSettingsVersion()) {
             lossVersion = state.firstSettingsVersion();
             deliveries.repeatAll();
@@ -142,6 +197,8 @@ final class Carrier {
     }
 
     void abandon() {
+        holdup.end();
+        isWaiting = false;
         refuseUnstored();
         stored.forEach(waiter -> waiter.arrival.answer(Appended.without(Outcome.UNKNOWN)));
     }
@@ -187,7 +244,8 @@ final class Carrier {
     private boolean fail(Waiter waiter, Deliveries.Undeliverable batch) {
         Appended retry = topic.answerWithoutStoring(waiter.arrival.append);
         boolean isDisowned = retry != null && retry.outcome() == Outcome.STALE_PRODUCER;
-        boolean fails = isDisowned || waiter.result.offset() == batch.offset();
+        boolean fails =
+                isDisowned || (waiter.result.offset() >= batch.offset() && waiter.result.offset() < batch.end());
         if (fails) {
             waiter.arrival.answer(Appended.without(isDisowned ? Outcome.STALE_PRODUCER : Outcome.UNKNOWN));
         }
@@ -211,7 +269,7 @@ final class Carrier {
                     CarrierMarks.newStream(topic.ref(), environment.random()),
                     state.firstSettingsVersion(),
                     topic.end()));
-            deliveries = new Deliveries(cursor, courier);
+            deliverFrom(topic.end());
         }
         return !needsNewStream();
     }
@@ -242,6 +300,8 @@ final class Carrier {
     }
 
     private void store(Arrival arrival) {
+        unstoredBytes -= arrival.bytes;
+        undurableBatches++;
         long offset = topic.end();
         Appended result = handler.storeInCarrier(arrival.append, topic, arrival.obstacle);
         long end = topic.end();
@@ -256,6 +316,7 @@ final class Carrier {
                 arrival.atNanos,
                 () -> {
                     release(arrival);
+                    undurableBatches--;
                     arrival.isConfirmed = true;
                     if (end > offset) {
                         KeyedParts parts = Objects.requireNonNull(arrival.parts);
@@ -263,6 +324,7 @@ final class Carrier {
                     } else if (!awaitsMembers) {
                         arrival.answer(result);
                     }
+                    arrival.parts = null;
                 },
                 () -> arrival.answer(Appended.without(Outcome.UNKNOWN)));
     }
@@ -290,10 +352,19 @@ final class Carrier {
 
     /** All together, so that no producer's batch overtakes its earlier one. */
     private void refuseUnstored() {
-        asked.addAll(unasked);
-        unasked.clear();
-        while (!asked.isEmpty()) {
-            Arrival arrival = asked.remove();
+        refuse(asked);
+        refuseUndivided();
+    }
+
+    /** They are the newest, so none is overtaken. */
+    void refuseUndivided() {
+        refuse(unasked);
+    }
+
+    private void refuse(Queue<Arrival> arrivals) {
+        while (!arrivals.isEmpty()) {
+            Arrival arrival = arrivals.remove();
+            unstoredBytes -= arrival.bytes;
             release(arrival);
             arrival.obstacle = Outcome.NOT_OWNER;
             arrival.answer(RequestHandler.REFUSED_APPEND);
@@ -326,6 +397,11 @@ final class Carrier {
         @Override
         public boolean isWanted() {
             return !arrival.isDecided();
+        }
+
+        @Override
+        public void isRepeated() {
+            holdup.mustRepeat(errand);
         }
 
         @Override

@@ -12,6 +12,7 @@ import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.CarrierCursor;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.Topic;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,11 @@ public final class Carriers {
 
     private static final int MAX_KNOWN = 1 << 16;
 
+    /** Longer than a failover, since some producers try only a few times. */
+    private static final long PATIENCE_NANOS = Duration.ofSeconds(4).toNanos();
+
+    private static final long PATIENCE_IF_SHORT_NANOS = Duration.ofMillis(250).toNanos();
+
     /** The hashes of the partitions that it has come across. Any thread may read it. */
     public final Set<Long> known = ConcurrentHashMap.newKeySet();
 
@@ -48,7 +54,16 @@ public final class Carriers {
     /** The batches of a carrier that has no room stay as they came, in their requests' share of the memory. */
     private final HeapShares heap = new HeapShares(32 << 20, 32 << 20);
 
-    public Carriers(OwnerState state, NodeEnvironment environment, RequestHandler handler, TopicStore store) {
+    /** For all that {@linkplain Carrier#isWaiting wait}, who get none of the others' memory. The last batch may exceed it. */
+    private final long waitingBytes;
+
+    public Carriers(
+            OwnerState state,
+            NodeEnvironment environment,
+            RequestHandler handler,
+            TopicStore store,
+            long waitingBytes) {
+        this.waitingBytes = waitingBytes;
         this.state = state;
         this.environment = environment;
         this.handler = handler;
@@ -90,17 +105,52 @@ public final class Carriers {
     /** Returns when to be called again. */
     public long step(long nowNanos) {
         long wakeAt = Long.MAX_VALUE;
+        long patienceNanos = heap.isShort() ? PATIENCE_IF_SHORT_NANOS : PATIENCE_NANOS;
         heap.clear();
         if (!busy.isEmpty()) {
             for (Carrier carrier : List.copyOf(busy.values())) {
                 wakeAt = Math.min(wakeAt, carrier.step(nowNanos));
-                heap.add(carrier.name(), carrier.heapBytes());
+                if (carrier.isIdle()) {
+                    carrier.abandon();
+                }
             }
             busy.values().removeIf(Carrier::isIdle);
+            shareMemory(patienceNanos);
+            wakeAt = Math.min(wakeAt, readBack(nowNanos));
         }
         divider.step(heap);
         reporter.step(nowNanos);
         return Math.min(wakeAt, courier.step(nowNanos));
+    }
+
+    private void shareMemory(long patienceNanos) {
+        long heldByWaiting = 0;
+        for (Carrier carrier : List.copyOf(busy.values())) {
+            boolean holdsTooMuch = carrier.beginsToWait(patienceNanos) && carrier.allBytes() > waitingBytes;
+            if (!carrier.isWaiting()) {
+                heap.add(carrier.name(), carrier.heapBytes());
+                continue;
+            }
+            if (holdsTooMuch || heldByWaiting >= waitingBytes) {
+                carrier.letGo();
+            }
+            heldByWaiting += carrier.allBytes();
+        }
+        if (heldByWaiting >= waitingBytes) {
+            busy.values().stream().filter(Carrier::isWaiting).toList().forEach(Carrier::refuseUndivided);
+        }
+    }
+
+    private long readBack(long nowNanos) {
+        long wakeAt = Long.MAX_VALUE;
+        for (Carrier carrier : busy.values()) {
+            if (!carrier.isWaiting() && heap.hasRoomFor(carrier.name())) {
+                long before = carrier.heapBytes();
+                wakeAt = Math.min(wakeAt, carrier.readBack(nowNanos));
+                heap.add(carrier.name(), carrier.heapBytes() - before);
+            }
+        }
+        return wakeAt;
     }
 
     /** What holds a carrier up here, in words for an operator. */

@@ -45,6 +45,7 @@ final class Deliveries {
 
     private final CarrierCursor stream;
     private final Courier<Carried.Errand, Carried.Reply> courier;
+    private final Holdup holdup;
     private final Queue<Batch> batches = new ArrayDeque<>();
 
     /** By member. The first of each one's pieces are on their way. */
@@ -53,12 +54,14 @@ final class Deliveries {
     /** Errands of earlier rounds are void. */
     private int round;
 
+    private boolean isStopped;
     private boolean hasGap;
     private long addedTo;
     private long deliveredTo;
     private long heapBytes;
 
-    Deliveries(CarrierCursor cursor, Courier<Carried.Errand, Carried.Reply> courier) {
+    Deliveries(CarrierCursor cursor, Courier<Carried.Errand, Carried.Reply> courier, Holdup holdup) {
+        this.holdup = holdup;
         this.courier = courier;
         stream = cursor;
         addedTo = cursor.deliveredTo();
@@ -113,7 +116,7 @@ final class Deliveries {
 
     /** A member may have lost what it has confirmed. */
     void repeatAll() {
-        stop();
+        voidErrands();
         long offset = deliveredTo;
         for (Batch batch : batches) {
             enqueue(offset, batch);
@@ -121,7 +124,13 @@ final class Deliveries {
         }
     }
 
+    /** For good. A batch that is still being read would otherwise raise its members' marks past those that weren't delivered. */
     void stop() {
+        isStopped = true;
+        voidErrands();
+    }
+
+    private void voidErrands() {
         round++;
         unconfirmed.clear();
     }
@@ -164,7 +173,12 @@ final class Deliveries {
 
             @Override
             public boolean isWanted() {
-                return sentIn == round;
+                return sentIn == round && !isStopped;
+            }
+
+            @Override
+            public void isRepeated() {
+                holdup.mustRepeat(errand);
             }
 
             @Override

@@ -42,7 +42,10 @@ final class Divider {
                 arrivals.remove();
             }
             if (heap.hasRoomFor(carrier)) {
-                arrivals.stream().limit(MAX_BATCHES_PER_TASK - offered.size()).forEach(offered::add);
+                arrivals.stream()
+                        .takeWhile(arrival -> !arrival.isDecided())
+                        .limit(MAX_BATCHES_PER_TASK - offered.size())
+                        .forEach(offered::add);
             }
         });
         waiting.values().removeIf(Deque::isEmpty);

@@ -58,6 +58,9 @@ public final class Courier<E, R> {
             return true;
         }
 
+        /** It went unanswered or was put off, or its item may have moved. */
+        default void isRepeated() {}
+
         /** Returns false to have the errand repeated after a pause. */
         boolean accepts(R reply);
     }
@@ -267,7 +270,10 @@ public final class Courier<E, R> {
         if (!paused.isEmpty()) {
             List<Trip<E, R>> due = paused;
             paused = new ArrayList<>();
-            due.stream().filter(Trip<E, R>::isWanted).forEach(this::add);
+            due.stream().filter(Trip<E, R>::isWanted).forEach(trip -> {
+                trip.isRepeated();
+                add(trip);
+            });
         }
     }
 }

@@ -36,4 +36,9 @@ public final class HeapShares {
         return totalBytes < commonBytes
                 || byFamily.getOrDefault(family, 0L) * PARTS_OF_RESERVE < commonBytes + reserveBytes - totalBytes;
     }
+
+    /** Whether half of the reserve is gone. */
+    public boolean isShort() {
+        return totalBytes >= commonBytes + reserveBytes / 2;
+    }
 }

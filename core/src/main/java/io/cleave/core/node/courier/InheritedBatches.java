@@ -14,9 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads back what a partition's earlier owners stored beyond its cursor, so that their errands can be repeated. */
 public final class InheritedBatches<T> {
+    public static final long HEAP_BYTES_PER_READ = 8 << 20;
+
     private static final long RETRY_NANOS = Duration.ofMillis(100).toNanos();
     private static final int BYTES_PER_READ = 1 << 20;
-    private static final long HEAP_BYTES_PER_READ = 8 << 20;
 
     /** What is to be done with the batches. The first two methods are called off the node's thread, and the others in order. */
     public interface Heir<T> {
@@ -55,6 +56,10 @@ public final class InheritedBatches<T> {
 
     public boolean areRead() {
         return readTo >= end;
+    }
+
+    public boolean isReading() {
+        return readAtNanos == Long.MAX_VALUE;
     }
 
     public Optional<String> trouble(long nowNanos) {

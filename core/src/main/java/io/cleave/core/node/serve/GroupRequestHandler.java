@@ -1,6 +1,5 @@
 package io.cleave.core.node.serve;
 
-import io.cleave.core.group.GroupResponse.Subscriber;
 import io.cleave.core.group.ClientsChange;
 import io.cleave.core.group.Group;
 import io.cleave.core.group.GroupBroker.Written;
@@ -10,6 +9,7 @@ import io.cleave.core.group.GroupError;
 import io.cleave.core.group.GroupIds;
 import io.cleave.core.group.GroupList;
 import io.cleave.core.group.GroupRequest;
+import io.cleave.core.group.GroupResponse.Subscriber;
 import io.cleave.core.group.GroupResponse.Summary;
 import io.cleave.core.item.ItemKind;
 import io.cleave.core.log.RecordKind;

@@ -56,13 +56,16 @@ final class ReadersTopics {
         if (group.protocolType().equals(ConsumerTopics.PROTOCOL_TYPE)
                 && Scope.matches(reader.groupPrefixes(), group.name())
                 && group.members().stream().anyMatch(this::isReader)) {
-            groups.subscribersOf(group).stream().filter(each -> isReader(each.member())).forEach(this::visit);
+            groups.subscribersOf(group).stream()
+                    .filter(each -> isReader(each.member()))
+                    .forEach(this::visit);
         }
         steps += 1 + group.members().size();
     }
 
     private boolean isReader(GroupMember member) {
-        return member.client().id().equals(reader.clientId()) && member.client().host().equals(reader.host());
+        return member.client().id().equals(reader.clientId())
+                && member.client().host().equals(reader.host());
     }
 
     private void visit(Subscriber subscriber) {

@@ -13,7 +13,7 @@ import java.time.Duration;
  * @param checkpointAge how old the last checkpoint may get, however little the log grows. A short retention lowers it
  * @param chunkTopics the most topics copied or surveyed at a stretch, which bounds how long appends wait behind it
  * @param relayAbove the appends a second, in small requests, above which writers are sent to relays; 0 is never
- * @param relayBytes how much it may hold as a relay, for owners that are behind
+ * @param relayBytes how much it may hold as a relay, for owners that are behind. Its carriers may hold half as much for such owners
  * @param lastEpoch after which a transactional producer gets a new id. Only tests lower it
  */
 public record NodeSettings(

@@ -176,9 +176,19 @@ public final class MetadataApi {
         Optional<KafkaRequest.Origin> subscriber = ListTags.subscriber(asked, KafkaRequest.Origin::new);
         if (subscriber.isPresent()) {
             var found = lists.subscribedBy(subscriber.get(), request);
-            request.after(found, thread, () -> found.join().ifPresentOrElse(
-                    topics -> answerWhenThereIsRoom(request, topics.stream().map(ClusterMetadata.Entry::of).toList(), null, thread),
-                    () -> request.hangUp("its client's subscriptions can't be found just now")));
+            request.after(
+                    found,
+                    thread,
+                    () -> found.join()
+                            .ifPresentOrElse(
+                                    topics -> answerWhenThereIsRoom(
+                                            request,
+                                            topics.stream()
+                                                    .map(ClusterMetadata.Entry::of)
+                                                    .toList(),
+                                            null,
+                                            thread),
+                                    () -> request.hangUp("its client's subscriptions can't be found just now")));
             return;
         }
         if (asked.topics().isEmpty() && request.tags().ringVersion().isPresent()) {

@@ -43,7 +43,8 @@ record SubscribedMembers(TopicLister lister, TopicDirectory directory) {
         if (checks.isEmpty()) {
             return CompletableFuture.completedFuture(Optional.of(List.of()));
         }
-        return directory.submitThroughFailover(checks, deadlineNanos)
+        return directory
+                .submitThroughFailover(checks, deadlineNanos)
                 .thenApply(results -> results.stream().allMatch(TopicResult::isDecided)
                         ? Optional.of(results.stream()
                                 .filter(result -> result.outcome() == Outcome.OK)

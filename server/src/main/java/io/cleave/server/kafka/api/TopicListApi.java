@@ -1,10 +1,5 @@
 package io.cleave.server.kafka.api;
 
-import io.cleave.server.kafka.api.SubscribedMembers.Subscriber;
-import io.cleave.server.kafka.common.TopicDirectory;
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.List;
 import io.cleave.common.ListTags;
 import io.cleave.core.listing.ListPage;
 import io.cleave.core.listing.ListQuery;
@@ -14,6 +9,8 @@ import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.TopicInfo;
 import io.cleave.server.config.Setting;
+import io.cleave.server.kafka.api.SubscribedMembers.Subscriber;
+import io.cleave.server.kafka.common.TopicDirectory;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.wire.KafkaRequest;
@@ -24,17 +21,20 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.jspecify.annotations.Nullable;
@@ -146,7 +146,10 @@ public final class TopicListApi {
         if (unlisted.isEmpty()) {
             return CompletableFuture.completedFuture(Optional.of(List.of()));
         }
-        return request.memory().awaitTurn().thenCompose(now -> subscribed.of(new Subscriber(client, request.access().scope()), everything.without(unlisted)));
+        return request.memory()
+                .awaitTurn()
+                .thenCompose(now ->
+                        subscribed.of(new Subscriber(client, request.access().scope()), everything.without(unlisted)));
     }
 
     void listAll(KafkaRequest request) {
@@ -209,7 +212,10 @@ public final class TopicListApi {
             return;
         }
         if (page.timedOut()) {
-            putOff(askers, "no owner has answered for hash " + HashRange.format(page.next().getAsLong()) + " in time");
+            putOff(
+                    askers,
+                    "no owner has answered for hash "
+                            + HashRange.format(page.next().getAsLong()) + " in time");
         } else {
             refusedUntilNanos.put(query, System.nanoTime() + REFUSAL_STANDS.toNanos());
             refuseAsTooMany(query, askers);
@@ -261,7 +267,9 @@ public final class TopicListApi {
         private MetadataResponseData describe(Optional<NodeInfo> home, List<TopicInfo> members) {
             Set<String> added = members.stream().map(TopicInfo::name).collect(Collectors.toSet());
             return new ClusterMetadata(self, table, home)
-                    .describe(Stream.concat(page.topics().stream().filter(topic -> !added.contains(topic.name())), members.stream())
+                    .describe(Stream.concat(
+                                    page.topics().stream().filter(topic -> !added.contains(topic.name())),
+                                    members.stream())
                             .map(ClusterMetadata.Entry::of)
                             .toList());
         }
@@ -283,7 +291,8 @@ public final class TopicListApi {
         /** As late as can be, since the client may have joined its group while it waited. */
         private void addSubscribedMembers(KafkaRequest asker) {
             blocked = asker;
-            var unused = subscribed.of(new Subscriber(asker.origin(), asker.access().scope()), query)
+            var unused = subscribed
+                    .of(new Subscriber(asker.origin(), asker.access().scope()), query)
                     .exceptionally(failure -> Optional.ofNullable(asker.fail(failure)))
                     .thenAccept(found -> thread.execute(() -> {
                         if (!asker.equals(blocked)) {
@@ -314,7 +323,10 @@ public final class TopicListApi {
         private void answer(KafkaRequest asker, List<TopicInfo> members) {
             if (asker.equals(blocked)) {
                 blocked = null;
-                asker.guarded(() -> asker.answer(members.isEmpty() ? responseWith(asker.home()) : new SharedResponse(() -> describe(asker.home(), members))));
+                asker.guarded(() -> asker.answer(
+                        members.isEmpty()
+                                ? responseWith(asker.home())
+                                : new SharedResponse(() -> describe(asker.home(), members))));
                 // By way of the connection's thread, which has charged the budget for the answer by then.
                 asker.onIoThread(() -> thread.execute(this::next));
             }

@@ -52,6 +52,7 @@ final class Poll {
 
     private @Nullable Future<?> timeout;
     private @Nullable NextResponse prepared;
+    private MemoryPool pool;
     private int taken;
     private int reservedBytes;
     private long backlogBytes;
@@ -74,6 +75,7 @@ final class Poll {
         this.report = report;
         api = report.api();
         request = report.request();
+        pool = api.responses();
         session = report.session();
         mode = report.mode();
         this.timer = timer;
@@ -190,7 +192,10 @@ final class Poll {
 
     private void reserveThen(Runnable reading) {
         reservedBytes = maxBytes;
-        if (request.memory().shareOf(api.responses()).take(maxBytes, () -> thread.execute(reading))) {
+        long expectedBytes =
+                findings.values().stream().mapToLong(PollResult::backlogBytes).sum();
+        pool = request.memory().forRecords(api.responses(), expectedBytes);
+        if (pool.take(maxBytes, () -> thread.execute(reading))) {
             reading.run();
         }
     }
@@ -271,7 +276,6 @@ final class Poll {
     }
 
     private void readReserved(List<PollResult> backlogs, long startNanos) {
-        MemoryPool pool = request.memory().shareOf(api.responses());
         int adoptedBytes = PollResult.bytesOf(backlogs);
         if (adoptedBytes == 0 && hopedBytes > maxBytes && pool.isMostlyFree() && pool.tryTake(hopedBytes - maxBytes)) {
             reservedBytes = hopedBytes;
@@ -335,7 +339,7 @@ final class Poll {
     }
 
     private void giveReservedBack() {
-        request.memory().shareOf(api.responses()).giveBack(reservedBytes);
+        pool.giveBack(reservedBytes);
         reservedBytes = 0;
     }
 }

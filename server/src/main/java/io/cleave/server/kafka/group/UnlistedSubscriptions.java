@@ -1,9 +1,8 @@
 package io.cleave.server.kafka.group;
 
-import io.cleave.core.group.ConsumerTopics;
-import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.group.Bytes;
+import io.cleave.core.group.ConsumerTopics;
 import io.cleave.core.group.Subscriptions;
 import io.cleave.core.table.Family;
 import java.util.List;
@@ -22,8 +21,12 @@ record UnlistedSubscriptions(Supplier<List<String>> prefixes) {
 
     private static boolean namesAny(Bytes subscription, List<String> unlisted) {
         try {
-            return !ConsumerTopics.inSubscription(subscription, topic -> unlisted.stream()
-                    .noneMatch(prefix -> topic.startsWith(prefix) && !topic.equals(prefix) && !topic.equals(Family.feedName(prefix))));
+            return !ConsumerTopics.inSubscription(
+                    subscription,
+                    topic -> unlisted.stream()
+                            .noneMatch(prefix -> topic.startsWith(prefix)
+                                    && !topic.equals(prefix)
+                                    && !topic.equals(Family.feedName(prefix))));
         } catch (MalformedException unreadable) {
             return false;
         }

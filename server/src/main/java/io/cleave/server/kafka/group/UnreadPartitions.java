@@ -1,10 +1,9 @@
 package io.cleave.server.kafka.group;
 
-import io.cleave.core.group.ConsumerTopics;
 import io.cleave.core.access.Permission;
-import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.group.Bytes;
+import io.cleave.core.group.ConsumerTopics;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.group.GroupResponse.Description;
 import io.cleave.core.group.GroupResponse.Subscriber;
@@ -13,7 +12,6 @@ import io.cleave.core.group.OffsetKey;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.server.kafka.common.TopicDirectory;
 import io.cleave.server.kafka.wire.KafkaRequest;
-import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -2,6 +2,7 @@ package io.cleave.server.kafka.memory;
 
 import io.cleave.server.security.Principal;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -15,28 +16,32 @@ import org.jspecify.annotations.Nullable;
  * Bytes of memory that all connections share. Whoever finds any left gets all that they ask for, so a large request can't
  * hold up the queue. A token may take three quarters of what the others have left, so none can keep the rest waiting.
  * Tokens that wait take turns, and so do each one's machines, so that one machine's stalled connections don't add up for
- * another. Each machine's callers are served in order. Thread-safe.
+ * another. Each machine's callers are served in order, until one of them stalls. Thread-safe.
  */
 public final class MemoryPool {
     /** The holder that stands for no token, and may take everything. */
     private static final String ANYBODY = "";
 
-    private record Waiter(long bytes, Runnable granted) {}
+    /** @param part the machine whose {@linkplain #partFor part} it takes from, or {@link #ANYBODY} */
+    private record Waiter(long bytes, String part, Runnable granted) {}
 
     private static final class Holder {
         /** By machine, in the order of their turns. At most one for each connection. */
-        final Map<String, Queue<Waiter>> waiters = new LinkedHashMap<>();
+        final Map<String, Deque<Waiter>> waiters = new LinkedHashMap<>();
 
+        final String name;
+        final Map<String, Long> usedByPart = new HashMap<>();
         final boolean isToken;
+        boolean newestWasFavoured;
         long used;
 
         Holder(String name) {
+            this.name = name;
             isToken = !name.equals(ANYBODY);
         }
 
-        Waiter removeNext() {
-            String machine = waiters.keySet().iterator().next();
-            Queue<Waiter> itsOwn = Objects.requireNonNull(waiters.remove(machine));
+        Waiter removeNextOf(String machine) {
+            Deque<Waiter> itsOwn = Objects.requireNonNull(waiters.remove(machine));
             Waiter next = itsOwn.remove();
             if (!itsOwn.isEmpty()) {
                 waiters.put(machine, itsOwn);
@@ -65,7 +70,29 @@ public final class MemoryPool {
             return left > 0 && (!holder.isToken || holder.used < 3 * left);
         }
 
-        void add(Holder holder, long bytes) {
+        /** A machine may take three quarters of what the others have left of their token's share. */
+        boolean hasRoomIn(Holder holder, String part) {
+            long room = holder.isToken ? (3 * left - holder.used) / 4 : left;
+            return part.equals(ANYBODY) || holder.usedByPart.getOrDefault(part, 0L) <= 3 * room;
+        }
+
+        /** The first of the holder's machines that waits, and doesn't wait for its own part. */
+        @Nullable
+        String nextMachineOf(Holder holder) {
+            if (!holder.waiters.isEmpty()) {
+                for (var itsOwn : holder.waiters.entrySet()) {
+                    if (hasRoomIn(holder, itsOwn.getValue().element().part())) {
+                        return itsOwn.getKey();
+                    }
+                }
+            }
+            return null;
+        }
+
+        void add(Holder holder, String part, long bytes) {
+            if (!part.equals(ANYBODY) && holder.usedByPart.merge(part, bytes, Long::sum) == 0) {
+                holder.usedByPart.remove(part);
+            }
             left += counted(holder);
             holder.used += bytes;
             left -= counted(holder);
@@ -79,9 +106,10 @@ public final class MemoryPool {
 
         synchronized @Nullable Waiter grantNext() {
             for (Holder holder : waiting) {
-                if (hasRoomFor(holder)) {
-                    Waiter next = holder.removeNext();
-                    add(holder, next.bytes());
+                String machine = hasRoomFor(holder) ? nextMachineOf(holder) : null;
+                if (machine != null) {
+                    Waiter next = holder.removeNextOf(machine);
+                    add(holder, next.part(), next.bytes());
                     waiting.remove(holder);
                     if (!holder.waiters.isEmpty()) {
                         waiting.add(holder);
@@ -95,12 +123,14 @@ public final class MemoryPool {
 
     private final Whole whole;
     private final Holder holder;
+    private final String part;
 
     public MemoryPool(long bytes) {
-        this(new Whole(bytes), ANYBODY);
+        this(new Whole(bytes), ANYBODY, ANYBODY);
     }
 
-    private MemoryPool(Whole whole, String name) {
+    private MemoryPool(Whole whole, String name, String part) {
+        this.part = part;
         this.whole = whole;
         synchronized (whole) {
             holder = whole.holders.computeIfAbsent(name, Holder::new);
@@ -109,12 +139,17 @@ public final class MemoryPool {
 
     /** The same memory, as this caller may use it. What is taken from a share must be given back to that caller's. */
     public MemoryPool shareOf(Principal principal) {
-        return new MemoryPool(whole, principal.isAnonymous() ? ANYBODY : principal.name());
+        return new MemoryPool(whole, principal.isAnonymous() ? ANYBODY : principal.name(), ANYBODY);
+    }
+
+    /** The same share, as one machine may use it. What is taken from that must be given back to it too. */
+    public MemoryPool partFor(String machine) {
+        return new MemoryPool(whole, holder.name, machine);
     }
 
     /** Takes the bytes and returns true, or else takes them later and then calls {@code granted}, on any thread. */
     public boolean take(long bytes, Runnable granted) {
-        return take(bytes, "", granted);
+        return take(bytes, part, granted);
     }
 
     /** The same, for a caller on that machine. */
@@ -123,11 +158,11 @@ public final class MemoryPool {
             if (!hasRoom()) {
                 holder.waiters
                         .computeIfAbsent(machine, first -> new ArrayDeque<>())
-                        .add(new Waiter(bytes, granted));
+                        .add(new Waiter(bytes, part, granted));
                 whole.waiting.add(holder);
                 return false;
             }
-            whole.add(holder, bytes);
+            whole.add(holder, part, bytes);
             return true;
         }
     }
@@ -149,12 +184,28 @@ public final class MemoryPool {
         }
     }
 
+    /**
+     * A caller on that machine has stalled, so those that came just after it may have too. Every other time, the newest goes first.
+     * Otherwise it would wait for each of them to show that.
+     */
+    public void stalledOn(String machine) {
+        synchronized (whole) {
+            Deque<Waiter> itsOwn = holder.waiters.get(machine);
+            if (itsOwn != null) {
+                holder.newestWasFavoured = !holder.newestWasFavoured;
+                if (holder.newestWasFavoured) {
+                    itsOwn.addFirst(itsOwn.removeLast());
+                }
+            }
+        }
+    }
+
     /** Takes the bytes only if all of them are there now. */
     public boolean tryTake(long bytes) {
         synchronized (whole) {
             long left = whole.left - bytes;
             boolean fits = left >= 0 && (!holder.isToken || holder.used + bytes <= 3 * left);
-            whole.add(holder, fits ? bytes : 0);
+            whole.add(holder, part, fits ? bytes : 0);
             return fits;
         }
     }
@@ -162,13 +213,13 @@ public final class MemoryPool {
     /** For memory that is already in use. */
     public void charge(long bytes) {
         synchronized (whole) {
-            whole.add(holder, bytes);
+            whole.add(holder, part, bytes);
         }
     }
 
     public void giveBack(long bytes) {
         synchronized (whole) {
-            whole.add(holder, -bytes);
+            whole.add(holder, part, -bytes);
             if (whole.waiting.isEmpty()) {
                 return;
             }
@@ -180,7 +231,7 @@ public final class MemoryPool {
 
     public boolean hasRoom() {
         synchronized (whole) {
-            return holder.waiters.isEmpty() && whole.hasRoomFor(holder);
+            return whole.hasRoomFor(holder) && whole.hasRoomIn(holder, part) && whole.nextMachineOf(holder) == null;
         }
     }
 

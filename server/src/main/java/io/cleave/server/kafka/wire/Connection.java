@@ -47,6 +47,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     private final WrongNodeDetector wrongNode = new WrongNodeDetector();
     private final ClientKind clientKind = new ClientKind();
     private final Greeting greeting = new Greeting();
+    final String machine;
     volatile MemoryPools budgets;
     private final ConnectionHandler handler;
     private final Principal principal;
@@ -69,6 +70,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
             Channel channel, Limits limits, MemoryPools budgets, ConnectionHandler handler, Principal principal) {
         this.principal = principal;
         this.channel = channel;
+        machine = PendingChannels.sourceOf(channel);
         this.budgets = budgets.shareOf(principal);
         this.handler = handler;
         open = new OpenRequests(limits.requestBytesPerConnection());
@@ -277,8 +279,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
                 && !inbox.isThrottled()
                 && hasHadNothingToDoFor(used ? DISPENSABLE : DISPENSABLE_IF_UNUSED));
         if (inbox.hasStalled()) {
+            inbox.budget().stalledOn(machine);
             hangUp("its request is arriving too slowly");
         } else if (outbox.hasStalled()) {
+            budgets.responses().stalledOn(machine);
             hangUp("it isn't taking its responses");
         } else if (open.isStuckOnAppend(nanos() - ForgottenRequests.AFTER.toNanos())) {
             hangUp("its append went unanswered");

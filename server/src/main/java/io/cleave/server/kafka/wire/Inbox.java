@@ -4,7 +4,6 @@ import io.cleave.core.bytes.MalformedException;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.wire.OpenRequests.Slot;
-import io.cleave.server.net.PendingChannels;
 import io.cleave.server.security.Principal;
 import io.cleave.server.security.Throttles;
 import io.netty.buffer.ByteBuf;
@@ -57,7 +56,7 @@ final class Inbox {
         this.channel = channel;
         this.open = open;
         gateOpened = () -> connection.post(this::resume);
-        machine = PendingChannels.sourceOf(channel);
+        machine = connection.machine;
     }
 
     void received(ByteBuf bytes) {
@@ -99,6 +98,11 @@ final class Inbox {
     boolean hasStalled() {
         Slot slot = beingRead();
         return slot != null && progress.hasStalled(connection.nanos(), slot.budget.isContended());
+    }
+
+    /** Of the request that is being read. */
+    MemoryPool budget() {
+        return Objects.requireNonNull(beingRead()).budget;
     }
 
     /** Nothing tells a waiting request that there is memory to read more of it. */

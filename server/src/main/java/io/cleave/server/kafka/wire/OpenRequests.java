@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One connection's requests, in the order that they came, from when each is admitted until its response leaves. */
@@ -213,10 +214,10 @@ final class OpenRequests {
     }
 
     /** Frees the responses that will now never be sent. */
-    void discard(MemoryPool responses) {
+    void discard(IntConsumer giveBack) {
         for (Slot slot : started) {
             if (slot.response != null) {
-                responses.giveBack(slot.response.readableBytes());
+                giveBack.accept(slot.response.readableBytes());
                 slot.response.release();
             } else if (slot.whenAbandoned != null) {
                 slot.whenAbandoned.run();

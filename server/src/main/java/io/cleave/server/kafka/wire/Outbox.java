@@ -50,7 +50,7 @@ final class Outbox {
 
     void close() {
         closed = true;
-        open.discard(connection.budgets.responses());
+        open.discard(bytes -> budgetFor(bytes).giveBack(bytes));
         toQueries.close();
         toAppends.close();
     }
@@ -121,6 +121,12 @@ final class Outbox {
         return slot.isQuery() ? toQueries : toAppends;
     }
 
+    /** Counting every append's answer for its machine would cost more than those take. */
+    private MemoryPool budgetFor(int responseBytes) {
+        MemoryPool share = connection.budgets.responses();
+        return responseBytes > LargeResponses.SMALL_BYTES ? share.partFor(connection.machine) : share;
+    }
+
     boolean isBackedUp() {
         return unsentBytes >= MAX_UNSENT_BYTES
                 || (unsentBytes >= MAX_UNSENT_BYTES_WHEN_SHORT
@@ -142,7 +148,7 @@ final class Outbox {
             beginNextResponse(connection.nanos());
         }
         unsentBytes += response.readableBytes();
-        connection.budgets.responses().charge(response.readableBytes());
+        budgetFor(response.readableBytes()).charge(response.readableBytes());
         if (!flushDue) {
             // Behind the answers that are already queued, so that they share one system call.
             flushDue = connection.post(this::flush);
@@ -185,7 +191,7 @@ final class Outbox {
         long now = connection.nanos();
         notePace(bytes, now - progress.beganAtNanos());
         beginNextResponse(now);
-        connection.budgets.responses().giveBack(bytes);
+        budgetFor(bytes).giveBack(bytes);
         if (mayHaveBeenFull) {
             connection.post(connection.inbox()::startRequests);
         }

@@ -12,6 +12,8 @@ import java.util.function.Consumer;
 
 /** Counts what a request keeps in memory against its token's share of the process's. */
 public final class RequestMemory {
+    private static final int FITS_INTO_A_SOCKET = 32 << 10;
+
     private final KafkaRequest request;
     private final Connection connection;
     private final Slot slot;
@@ -24,6 +26,16 @@ public final class RequestMemory {
 
     public MemoryPool shareOf(MemoryPool pool) {
         return pool.shareOf(connection.principal());
+    }
+
+    /**
+     * Where a fetch waits for the memory of its response. A small one fits into its socket whether or not that is read, so it needn't
+     * wait for its machine's unread responses.
+     */
+    public MemoryPool forRecords(MemoryPool responses, long expectedBytes) {
+        return expectedBytes <= FITS_INTO_A_SOCKET
+                ? shareOf(responses)
+                : shareOf(responses).partFor(connection.machine);
     }
 
     /** What the client's link and its token's quota let through in a second, as far as is known. A fetch should bring no more. */

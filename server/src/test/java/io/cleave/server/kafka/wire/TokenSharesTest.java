@@ -6,6 +6,7 @@ import io.cleave.core.access.Scope;
 import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.server.audit.AuditLog;
 import io.cleave.server.kafka.memory.Limits;
+import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.security.Principal;
 import io.netty.buffer.ByteBuf;
@@ -18,6 +19,7 @@ import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -140,6 +142,45 @@ class TokenSharesTest {
     }
 
     @Test
+    void oneMachinesUnreadResponsesKeepNoFetchOfAnotherWaiting() {
+        IntStream.range(0, 50).forEach(each -> new Client("a").fetch(100 * KIB));
+
+        assertThat(new Client("a", "127.0.0.2").fetch(100 * KIB).wasAnswered).isTrue();
+    }
+
+    @Test
+    void norAFetchOfItsOwnThatIsAtItsTopicsEnd() {
+        IntStream.range(0, 50).forEach(each -> new Client("a").fetch(100 * KIB));
+
+        assertThat(new Client("a").fetch(KIB).wasAnswered).isTrue();
+    }
+
+    @Test
+    void aLargeFetchWaitsOnlyForTheFirstOfItsMachinesStalledOnes() {
+        IntStream.range(0, 50).forEach(each -> new Client("a").fetch(100 * KIB));
+        Client honest = new Client("a").fetch(100 * KIB);
+
+        clients.subList(0, 6).forEach(client -> client.pass(3));
+
+        assertThat(honest.wasAnswered).isTrue();
+    }
+
+    @Test
+    void soDoesALargeRequest() {
+        for (int i = 0; i < 20; i++) {
+            new Client("a").channel.writeInbound(frame(900 * KIB).writerIndex(40 * KIB));
+        }
+        Client honest = new Client("a");
+        ByteBuf large = frame(400 * KIB);
+        honest.channel.writeInbound(large.readRetainedSlice(50 * KIB), large);
+
+        clients.get(0).pass(3);
+        honest.pass(0);
+
+        assertThat(honest.started).hasSize(1);
+    }
+
+    @Test
     void oneClientsUnreadResponsesKeepTheFetchesOfItsTokenWaiting() {
         leaveResponsesUnread("a");
         Client honest = new Client("a").send(10);
@@ -201,6 +242,7 @@ class TokenSharesTest {
         final EmbeddedChannel channel;
         final List<KafkaRequest> started = new ArrayList<>();
         boolean hurried;
+        boolean wasAnswered;
 
         Client(String token) {
             this(token, "127.0.0.1");
@@ -248,6 +290,18 @@ class TokenSharesTest {
             KafkaRequest request = started.get(0);
             request.guarded(() -> request.answer(new SyncGroupResponseData().setAssignment(new byte[bytes])));
             channel.runPendingTasks();
+            return this;
+        }
+
+        Client fetch(int bytes) {
+            MemoryPool pool = send(10).started.get(0).memory().forRecords(budgets.responses(), bytes);
+            Runnable granted = () -> {
+                answer(bytes).wasAnswered = true;
+                pool.giveBack(bytes);
+            };
+            if (pool.take(bytes, granted)) {
+                granted.run();
+            }
             return this;
         }
 
