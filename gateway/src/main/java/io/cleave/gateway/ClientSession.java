@@ -175,7 +175,8 @@ final class ClientSession implements InnerGateway.Session {
                 query.run();
             }
         };
-        var unused = turn.thenRun(() -> submit(upstream.queryEngine, request, unlessEnded));
+        var unused = turn.thenRun(() -> submit(upstream.queryEngine, request, unlessEnded))
+                .exceptionally(request::fail);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.cleave.gateway;
 
 import io.cleave.common.HostNames;
+import io.cleave.core.Bugs;
 import io.cleave.core.ring.Address;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelFutureListener;
@@ -41,7 +42,8 @@ final class ClusterProbe {
     }
 
     private void probe() {
-        var unused = connects(thread, nodes.get(next)).thenAccept(this::finished);
+        var unused =
+                connects(thread, nodes.get(next)).thenAccept(this::finished).exceptionally(Bugs::report);
     }
 
     static CompletableFuture<Boolean> connects(EventLoopGroup thread, Address node) {
@@ -80,7 +82,8 @@ final class ClusterProbe {
             reachable = connected;
         }
         if (!thread.isShuttingDown()) {
-            var unused = thread.schedule(this::probe, isSettled ? INTERVAL_MS : RETRY_MS, TimeUnit.MILLISECONDS);
+            var unused = thread.schedule(
+                    Bugs.guarded(this::probe), isSettled ? INTERVAL_MS : RETRY_MS, TimeUnit.MILLISECONDS);
         }
     }
 }

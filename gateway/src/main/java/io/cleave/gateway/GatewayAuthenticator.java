@@ -4,6 +4,7 @@ import io.cleave.client.ClientListener;
 import io.cleave.client.internal.net.ClientLoop;
 import io.cleave.client.internal.net.Login;
 import io.cleave.common.Credentials;
+import io.cleave.core.Bugs;
 import io.cleave.server.security.Authenticator;
 import io.cleave.server.security.Keys;
 import io.cleave.server.security.Principal;
@@ -45,7 +46,7 @@ final class GatewayAuthenticator implements Authenticator {
         CompletableFuture<Optional<Principal>> verdict = check.thenCompose(accepted -> accepted
                 ? onceItCanDelete(upstreams.accepted(secret))
                 : CompletableFuture.completedFuture(Optional.empty()));
-        var unused = verdict.whenComplete((principal, failure) -> check.cancel(false));
+        var unused = verdict.whenComplete(Bugs.guarded((principal, failure) -> check.cancel(false)));
         return verdict;
     }
 
@@ -57,7 +58,7 @@ final class GatewayAuthenticator implements Authenticator {
         Login login = tls.withToken(secret, answer -> verdict.complete(answer.accepted()));
         ClientLoop probe = new ClientLoop(thread, upstreams.knownNodes(), ClientListener.NONE, login);
         probe.stepSoon();
-        var unused = verdict.whenComplete((accepted, failure) -> probe.close());
+        var unused = verdict.whenComplete(Bugs.guarded((accepted, failure) -> probe.close()));
         return verdict;
     }
 

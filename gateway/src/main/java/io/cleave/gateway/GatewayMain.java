@@ -30,7 +30,7 @@ public final class GatewayMain {
         checkExposure(options, insecure);
         UnpackedLibraries.avoidNoexec();
         FailStop failStop = new FailStop(Runtime.getRuntime()::halt);
-        Thread.setDefaultUncaughtExceptionHandler(failStop);
+        failStop.guardProcess();
         new Thread(failStop, () -> serve(options, metrics, new Watchdog(failStop)), "gateway").start();
         Thread.currentThread().join();
     }

@@ -1,5 +1,6 @@
 package io.cleave.gateway;
 
+import io.cleave.core.Bugs;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -56,7 +57,7 @@ final class TokenChecks {
         thread.execute(() -> {
             Check check = waiting.computeIfAbsent(secret, absent -> new Check(secret, source));
             check.callers.add(verdict);
-            var unused = verdict.whenCompleteAsync((accepted, failure) -> leave(check, verdict), thread);
+            var unused = verdict.whenCompleteAsync(Bugs.guarded((accepted, failure) -> leave(check, verdict)), thread);
             beginMore();
         });
         return verdict;
@@ -79,7 +80,8 @@ final class TokenChecks {
             check.probe = probes.apply(check.secret);
             begun.put(check.secret, check);
             begunBySource.merge(check.source, 1, Integer::sum);
-            var unused = check.probe.whenCompleteAsync((accepted, failure) -> end(check, accepted), thread);
+            var unused =
+                    check.probe.whenCompleteAsync(Bugs.guarded((accepted, failure) -> end(check, accepted)), thread);
         }
     }
 

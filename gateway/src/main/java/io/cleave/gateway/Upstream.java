@@ -6,6 +6,7 @@ import io.cleave.client.internal.net.Login;
 import io.cleave.client.internal.transport.Transport;
 import io.cleave.common.Credentials;
 import io.cleave.common.SystemClock;
+import io.cleave.core.Bugs;
 import io.cleave.core.access.Scope;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.Ring;
@@ -115,7 +116,8 @@ final class Upstream implements ClientListener {
         lists = new TopicLists(newForwarder(), tier::brokerFor, responses, this::onQueryThread, shared.listThread());
         appendEngine.stepSoon();
         queryEngine.stepSoon();
-        shared.queryThread().schedule(this::warnIfNoRing, CONTACT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        shared.queryThread()
+                .schedule(Bugs.guarded(this::warnIfNoRing), CONTACT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         if (!shared.isInNode()) {
             announceUntilClosed();
         }
@@ -127,7 +129,7 @@ final class Upstream implements ClientListener {
                     tier.announce();
                     var unused = shared.queryThread()
                             .schedule(
-                                    this::announceUntilClosed,
+                                    Bugs.guarded(this::announceUntilClosed),
                                     GatewayRoll.ANNOUNCED_EVERY.toMillis(),
                                     TimeUnit.MILLISECONDS);
                 },

@@ -1,5 +1,6 @@
 package io.cleave.gateway;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.Ring;
 import java.time.Duration;
@@ -92,7 +93,10 @@ final class Upstreams {
         long uses = entry.uses;
         if (!shared.queryThread().isShuttingDown()) {
             shared.queryThread()
-                    .schedule(() -> closeIfUnused(entry, uses), KEPT_UNUSED.toMillis(), TimeUnit.MILLISECONDS);
+                    .schedule(
+                            Bugs.guarded(() -> closeIfUnused(entry, uses)),
+                            KEPT_UNUSED.toMillis(),
+                            TimeUnit.MILLISECONDS);
         }
     }
 

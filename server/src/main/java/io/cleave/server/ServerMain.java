@@ -87,8 +87,7 @@ public final class ServerMain {
             System.exit(FailStop.BAD_CONFIGURATION);
         }
         ServerMain server = new ServerMain();
-        // For the few threads that the JDK starts outside the group.
-        Thread.setDefaultUncaughtExceptionHandler(server.failStop);
+        server.failStop.guardProcess();
         Runtime.getRuntime().addShutdownHook(new Thread(server::stopPromptly, "shutdown"));
         new Thread(server.failStop, () -> server.run(Path.of(args[0]), flags), "server").start();
         Thread.currentThread().join();

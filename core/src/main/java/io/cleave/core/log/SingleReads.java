@@ -1,5 +1,6 @@
 package io.cleave.core.log;
 
+import io.cleave.core.Bugs;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -55,7 +56,7 @@ public final class SingleReads {
             for (boolean more = true; more && delivered < positions.size(); more = deliverFirst()) {
                 fillWindow();
                 if (!window.element().isDone() && sink.stillWants(delivered)) {
-                    var unused = window.element().whenComplete((record, failure) -> resume());
+                    var unused = window.element().whenComplete(Bugs.guarded((record, failure) -> resume()));
                     return;
                 }
             }
@@ -88,8 +89,9 @@ public final class SingleReads {
     private boolean deliverFirst() {
         if (!sink.stillWants(delivered)) {
             delivered++;
-            var unused =
-                    window.remove().thenAccept(late -> late.ifPresent(bytes -> heldBytes.addAndGet(-bytes.length)));
+            var unused = window.remove()
+                    .thenAccept(late -> late.ifPresent(bytes -> heldBytes.addAndGet(-bytes.length)))
+                    .exceptionally(Bugs::report);
             return true;
         }
         Optional<byte[]> record;

@@ -1,6 +1,7 @@
 package io.cleave.gateway.api;
 
 import io.cleave.common.ListTags;
+import io.cleave.core.Bugs;
 import io.cleave.gateway.forward.Forwarder;
 import io.cleave.gateway.forward.RawMessage;
 import io.cleave.gateway.forward.RetryPolicy;
@@ -96,13 +97,13 @@ public final class TopicLists {
     private void rewrite(RawMessage response, SingleBroker broker, Queue<KafkaRequest> askers) {
         CompletableFuture<?> unused = CompletableFuture.supplyAsync(() -> broker.metadata(response), rewriter)
                 .whenCompleteAsync(
-                        (list, failure) -> {
+                        Bugs.guarded((list, failure) -> {
                             if (failure == null) {
                                 answerInTurn(askers, broker, list);
                             } else {
                                 refuse(askers);
                             }
-                        },
+                        }),
                         thread);
     }
 

@@ -5,6 +5,7 @@ import io.cleave.client.internal.transport.Activity;
 import io.cleave.client.internal.transport.Backoff;
 import io.cleave.client.internal.transport.Guest;
 import io.cleave.client.internal.transport.Transport;
+import io.cleave.core.Bugs;
 import io.cleave.core.Clock;
 import io.cleave.core.ring.Ring;
 import io.cleave.server.kafka.wire.KafkaRequest;
@@ -237,7 +238,7 @@ public final class Forwarder implements Activity {
         private void sendIfStillWanted(long now) {
             if (progress.change != null && wanted == null) {
                 wanted = progress.change.lateness().isStillWanted();
-                var unused = wanted.thenRunAsync(() -> {}, thread);
+                var unused = wanted.thenRunAsync(() -> {}, thread).exceptionally(Bugs::report);
             }
             isHeldUp |= wanted != null && !wanted.isDone();
             if (wanted != null && !wanted.getNow(true)) {

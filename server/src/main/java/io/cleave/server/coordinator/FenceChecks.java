@@ -1,5 +1,6 @@
 package io.cleave.server.coordinator;
 
+import io.cleave.core.Bugs;
 import io.cleave.server.admin.Candidate.Standing;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,10 +50,10 @@ final class FenceChecks {
             served = waiting;
             waiting = new ArrayList<>();
             var unused = check.get()
-                    .whenComplete((standing, failure) -> thread.execute(() -> {
+                    .whenComplete(Bugs.guarded((standing, failure) -> thread.execute(() -> {
                         tellServed(failure == null ? standing : Standing.UNKNOWN);
                         beginIfIdle();
-                    }));
+                    })));
         }
     }
 

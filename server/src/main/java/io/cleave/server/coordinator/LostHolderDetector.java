@@ -1,5 +1,6 @@
 package io.cleave.server.coordinator;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.Leader;
 import io.cleave.core.table.Member;
@@ -111,13 +112,14 @@ final class LostHolderDetector {
                     }
                 });
         var unused = settled.thenRun(() -> {
-            List<Address> silent = party.peers();
-            if (silent.contains(peer) && party.anyWitnessAnswers() && !isEvicted()) {
-                LOG.info("the machine that held the lease with fence {} doesn't answer", holder.fence());
-                last = new Loss(holder.fence(), silent);
-                ifLost.accept(holder.fence());
-            }
-        });
+                    List<Address> silent = party.peers();
+                    if (silent.contains(peer) && party.anyWitnessAnswers() && !isEvicted()) {
+                        LOG.info("the machine that held the lease with fence {} doesn't answer", holder.fence());
+                        last = new Loss(holder.fence(), silent);
+                        ifLost.accept(holder.fence());
+                    }
+                })
+                .exceptionally(Bugs::report);
     }
 
     private static List<NodeInfo> witnessesAmong(List<NodeInfo> nodes) {

@@ -1,6 +1,7 @@
 package io.cleave.server.coordinator;
 
 import io.cleave.common.SystemClock;
+import io.cleave.core.Bugs;
 import io.cleave.core.coordinator.Coordinator;
 import io.cleave.core.coordinator.state.CoordinatorSettings;
 import io.cleave.core.coordinator.state.Decision;
@@ -225,7 +226,7 @@ final class Term implements AutoCloseable {
     private void write(Commit commit, Table after, Runnable onLanding) {
         writing = true;
         CompletableFuture<TableWriter.Verdict> verdict = writer.write(commit, after);
-        verdict.whenComplete((result, failure) -> inbox.execute(() -> {
+        verdict.whenComplete(Bugs.guarded((result, failure) -> inbox.execute(() -> {
             writing = false;
             rejected = verdict.join() != TableWriter.Verdict.COMMITTED;
             if (!rejected) {
@@ -235,7 +236,7 @@ final class Term implements AutoCloseable {
                 onLanding.run();
                 writer.committed(after);
             }
-        }));
+        })));
     }
 
     /** A holder that can't reach the store falls silent, which sends the nodes looking for its successor. */

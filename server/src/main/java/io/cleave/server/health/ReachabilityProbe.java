@@ -1,5 +1,6 @@
 package io.cleave.server.health;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.Member;
 import java.util.Collection;
@@ -69,14 +70,16 @@ final class ReachabilityProbe {
     private void attempt(Member member) {
         int node = member.id();
         if (underWay.add(node)) {
-            var unused = connect.apply(member.info().peer()).thenAccept(answered -> {
-                underWay.remove(node);
-                if (answered) {
-                    failuresByNode.remove(node);
-                } else {
-                    failuresByNode.merge(node, 1, Integer::sum);
-                }
-            });
+            var unused = connect.apply(member.info().peer())
+                    .thenAccept(answered -> {
+                        underWay.remove(node);
+                        if (answered) {
+                            failuresByNode.remove(node);
+                        } else {
+                            failuresByNode.merge(node, 1, Integer::sum);
+                        }
+                    })
+                    .exceptionally(Bugs::report);
         }
     }
 }

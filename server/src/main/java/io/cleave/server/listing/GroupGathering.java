@@ -1,5 +1,6 @@
 package io.cleave.server.listing;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.group.GroupResponse.Summary;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.ring.HashRange;
@@ -99,7 +100,8 @@ final class GroupGathering {
         } else if (hasMetSilence || rounds == MAX_ROUNDS) {
             answer.accept(Optional.empty());
         } else {
-            var unused = thread.schedule(this::askForWhatIsLeft, RETRY_AFTER.toNanos(), TimeUnit.NANOSECONDS);
+            var unused =
+                    thread.schedule(Bugs.guarded(this::askForWhatIsLeft), RETRY_AFTER.toNanos(), TimeUnit.NANOSECONDS);
         }
     }
 }

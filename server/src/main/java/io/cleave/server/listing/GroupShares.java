@@ -1,5 +1,6 @@
 package io.cleave.server.listing;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.Clock;
 import io.cleave.core.group.GroupList;
 import io.cleave.core.group.GroupResponse.Summary;
@@ -152,7 +153,8 @@ public final class GroupShares {
                 .thenAccept(heard -> onThread(() -> {
                     timer.cancel(false);
                     answer.accept(heard);
-                }));
+                }))
+                .exceptionally(Bugs::report);
         call.send();
     }
 
@@ -164,7 +166,7 @@ public final class GroupShares {
     }
 
     private Future<?> after(Duration time, Runnable work) {
-        return thread.schedule(work, time.toNanos(), TimeUnit.NANOSECONDS);
+        return thread.schedule(Bugs.guarded(work), time.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     private void onThread(Runnable work) {

@@ -1,5 +1,6 @@
 package io.cleave.server.listing;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.Clock;
 import io.cleave.core.listing.ListPage;
 import io.cleave.core.listing.ListQuery;
@@ -55,7 +56,7 @@ public final class TopicLister {
     private void keepTicking() {
         if (!tickScheduled && !lister.isIdle()) {
             tickScheduled = true;
-            thread.schedule(this::tick, Lister.TICK.toNanos(), TimeUnit.NANOSECONDS);
+            thread.schedule(Bugs.guarded(this::tick), Lister.TICK.toNanos(), TimeUnit.NANOSECONDS);
         }
     }
 

@@ -38,7 +38,12 @@ public final class Handshake extends HelloReader {
     /** For a channel that has just been accepted. */
     public static void answer(Channel channel, Optional<Keys> keys, Hello ours, PendingChannels pending) {
         pending.accepted(channel);
-        new Handshake(ours, pending::remove).install(channel, keys, Keys.Side.SERVING_MEMBERS);
+        Runnable answer = () -> new Handshake(ours, pending::remove).install(channel, keys, Keys.Side.SERVING_MEMBERS);
+        if (keys.isPresent()) {
+            pending.takeTurns(channel, HandshakeTurns.FEW, answer);
+        } else {
+            answer.run();
+        }
     }
 
     private void install(Channel channel, Optional<Keys> keys, Keys.Side side) {

@@ -1,5 +1,6 @@
 package io.cleave.server.net;
 
+import io.cleave.core.Bugs;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -21,8 +22,8 @@ import java.util.function.LongSupplier;
  * while many callers have yet to prove themselves, their bytes are handled in short turns, one address after the other. All of it
  * belongs to that thread.
  */
-public final class HandshakeTurns {
-    /** So few never wait at a peer port. */
+final class HandshakeTurns {
+    /** So few never wait at a peer's or a bookie's port. */
     static final int FEW = 64;
 
     static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -37,19 +38,15 @@ public final class HandshakeTurns {
     private int unproved;
     private boolean isTurnDue;
 
-    public HandshakeTurns(ScheduledExecutorService thread, LongSupplier nanos) {
-        this(thread, nanos, FEW);
-    }
-
     /** @param few so many never wait */
-    public HandshakeTurns(ScheduledExecutorService thread, LongSupplier nanos, int few) {
+    HandshakeTurns(ScheduledExecutorService thread, LongSupplier nanos, int few) {
         this.few = few;
         this.thread = thread;
         this.nanos = nanos;
     }
 
     /** @param handshake adds its handlers at the head of the pipeline, which then tell of TLS's success or give out the caller's {@link Hello} */
-    public void install(Channel channel, String source, Runnable handshake) {
+    void install(Channel channel, String source, Runnable handshake) {
         Gate gate = new Gate(channel, source);
         unproved++;
         channel.closeFuture().addListener(closed -> gate.closed());
@@ -69,7 +66,7 @@ public final class HandshakeTurns {
     private void askForATurn() {
         if (!isTurnDue && !waiting.isEmpty()) {
             isTurnDue = true;
-            var unused = thread.schedule(this::takeTurn, REST_NANOS, TimeUnit.NANOSECONDS);
+            var unused = thread.schedule(Bugs.guarded(this::takeTurn), REST_NANOS, TimeUnit.NANOSECONDS);
         }
     }
 

@@ -2,6 +2,8 @@ package io.cleave.server.net;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
@@ -17,6 +19,9 @@ public final class PendingChannels {
     /** For all that a caller must do to prove itself, so that sending a byte now and then gains nothing. */
     public static final Duration TIMEOUT = Duration.ofSeconds(10);
 
+    private static final int FEW_CLIENTS = 4;
+
+    private final Map<EventLoop, HandshakeTurns> turns = new ConcurrentHashMap<>();
     private final PendingConnections<Channel> pending;
     private final Map<Channel, Future<?>> deadlines = new ConcurrentHashMap<>();
 
@@ -28,6 +33,16 @@ public final class PendingChannels {
     public void accepted(Channel channel) {
         add(channel, TIMEOUT);
         channel.closeFuture().addListener(closed -> remove(channel));
+    }
+
+    /** For a client's or an operator's connection. More than a few of those on one thread take turns, or its other work would wait for all. */
+    public void beginTls(Channel channel, SslHandler tls) {
+        takeTurns(channel, FEW_CLIENTS, () -> channel.pipeline().addFirst(tls));
+    }
+
+    void takeTurns(Channel channel, int few, Runnable handshake) {
+        turns.computeIfAbsent(channel.eventLoop(), thread -> new HandshakeTurns(thread, System::nanoTime, few))
+                .install(channel, sourceOf(channel), handshake);
     }
 
     /** Makes an accepted channel pending again, or gives it a new deadline. */

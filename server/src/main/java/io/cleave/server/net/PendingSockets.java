@@ -1,5 +1,6 @@
 package io.cleave.server.net;
 
+import io.cleave.core.Bugs;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.concurrent.CompletableFuture;
@@ -35,10 +36,11 @@ public final class PendingSockets {
         CompletableFuture<Boolean> proved = new CompletableFuture<Boolean>()
                 .completeOnTimeout(false, PendingChannels.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         proved.thenAccept(success -> {
-            if (!success) {
-                close(tcp);
-            }
-        });
+                    if (!success) {
+                        close(tcp);
+                    }
+                })
+                .exceptionally(Bugs::report);
         try {
             handshake.run();
             proved.complete(true);

@@ -1,5 +1,6 @@
 package io.cleave.server.peer;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.table.Member;
@@ -103,7 +104,7 @@ public final class OwnerCalls<A> {
     public Call prepare(Member node, LongFunction<Directory> question) {
         Call call = new Call(node, question);
         unanswered.put(call.id, call);
-        var unused = call.answer.thenRun(() -> unanswered.remove(call.id));
+        var unused = call.answer.thenRun(() -> unanswered.remove(call.id)).exceptionally(Bugs::report);
         return call;
     }
 

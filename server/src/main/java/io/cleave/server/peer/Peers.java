@@ -1,12 +1,12 @@
 package io.cleave.server.peer;
 
 import io.cleave.common.HostNames;
+import io.cleave.core.Bugs;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.ring.Address;
 import io.cleave.server.net.Greetings;
 import io.cleave.server.net.Handshake;
-import io.cleave.server.net.HandshakeTurns;
 import io.cleave.server.net.Hello;
 import io.cleave.server.net.PendingChannels;
 import io.cleave.server.net.Sockets;
@@ -56,7 +56,6 @@ public final class Peers implements Network, AutoCloseable {
     private final List<BiConsumer<Address, Message>> handlers = new CopyOnWriteArrayList<>();
     private final Map<Address, Link> links = new HashMap<>();
     private final PendingChannels pending = new PendingChannels(Handshake.MAX_PENDING);
-    private final HandshakeTurns handshakes = new HandshakeTurns(thread, System::nanoTime);
     private final Encodings encodings = new Encodings();
     private final Backlog leaving = new Backlog(System::nanoTime);
     private final Backlog arriving = new Backlog(System::nanoTime);
@@ -124,7 +123,8 @@ public final class Peers implements Network, AutoCloseable {
                 names.all(peer.host())
                         .thenAccept(addresses -> new PortProbe(
                                         helloTo(peer), addresses, keys, dialer, () -> handler.accept(peer))
-                                .attempt());
+                                .attempt())
+                        .exceptionally(Bugs::report);
             }
         };
     }
@@ -267,12 +267,7 @@ public final class Peers implements Network, AutoCloseable {
                         this::deliver,
                         peer -> onHangUp.accept(peer))
                 .ifBulk(link -> onBulkLink.accept(link));
-        Runnable answer = () -> Handshake.answer(channel, keys, helloTo(Hello.ANYBODY), pending);
-        if (keys.isPresent()) {
-            handshakes.install(channel, PendingChannels.sourceOf(channel), answer);
-        } else {
-            answer.run();
-        }
+        Handshake.answer(channel, keys, helloTo(Hello.ANYBODY), pending);
     }
 
     private void deliver(Address from, Message message) {

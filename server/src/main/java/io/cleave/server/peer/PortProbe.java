@@ -1,5 +1,6 @@
 package io.cleave.server.peer;
 
+import io.cleave.core.Bugs;
 import io.cleave.server.net.Hello;
 import io.cleave.server.net.HelloReader;
 import io.cleave.server.security.Keys;
@@ -65,7 +66,8 @@ final class PortProbe {
     }
 
     private static void linger(Channel channel, Runnable ifHungUpOn) {
-        var leaving = channel.eventLoop().schedule(() -> channel.close(), Transport.TIMEOUT_MS, TimeUnit.MILLISECONDS);
+        var leaving = channel.eventLoop()
+                .schedule(Bugs.guarded(() -> channel.close()), Transport.TIMEOUT_MS, TimeUnit.MILLISECONDS);
         channel.closeFuture().addListener(closed -> {
             if (leaving.getDelay(TimeUnit.NANOSECONDS) > 0) {
                 leaving.cancel(false);

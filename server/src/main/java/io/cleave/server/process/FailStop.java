@@ -1,6 +1,8 @@
 package io.cleave.server.process;
 
+import io.cleave.core.Bugs;
 import io.cleave.server.util.ConfigException;
+import io.netty.util.internal.logging.InternalLoggerFactory;
 import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +44,13 @@ public final class FailStop extends ThreadGroup {
                 report(e);
             }
         };
+    }
+
+    /** Takes the failures that no thread of the group would pass on too. Call it before any of Netty's classes is loaded. */
+    public void guardProcess() {
+        Thread.setDefaultUncaughtExceptionHandler(this);
+        Bugs.handleWith(bug -> uncaughtException(Thread.currentThread(), bug));
+        InternalLoggerFactory.setDefaultFactory(new NettyFailures());
     }
 
     /** From now on the parts are being closed, so threads are expected to end, and not always tidily. */

@@ -1,5 +1,6 @@
 package io.cleave.server.process;
 
+import io.cleave.core.Bugs;
 import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -31,7 +32,7 @@ public final class PauseDetector {
     public static PauseDetector startedOn(ScheduledExecutorService thread) {
         PauseDetector pauses = new PauseDetector(System.nanoTime());
         var unused = thread.scheduleWithFixedDelay(
-                () -> pauses.tick(System.nanoTime()), 0, TICK.toMillis(), TimeUnit.MILLISECONDS);
+                Bugs.guarded(() -> pauses.tick(System.nanoTime())), 0, TICK.toMillis(), TimeUnit.MILLISECONDS);
         return pauses;
     }
 

@@ -1,5 +1,6 @@
 package io.cleave.server.security;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.access.Quota;
 import io.cleave.core.access.Right;
 import io.cleave.core.access.Token;
@@ -113,7 +114,9 @@ public final class NodeAuthenticator implements Authenticator, AutoCloseable {
         } else if (looksLeft > 1) {
             refreshTable.run();
             var unused = thread.schedule(
-                    () -> lookUp(secret, looksLeft - 1, verdict), LOOK_AGAIN_AFTER.toMillis(), TimeUnit.MILLISECONDS);
+                    Bugs.guarded(() -> lookUp(secret, looksLeft - 1, verdict)),
+                    LOOK_AGAIN_AFTER.toMillis(),
+                    TimeUnit.MILLISECONDS);
         } else if (hasTable) {
             verdict.complete(Optional.empty());
         } else {

@@ -1,5 +1,6 @@
 package io.cleave.server.util;
 
+import io.cleave.core.Bugs;
 import java.util.concurrent.TimeUnit;
 
 /** Runs a task at a moment that can be moved, and wakes its thread for none of the earlier moments. It belongs to that thread. */
@@ -29,7 +30,7 @@ public final class Alarm {
         }
         atNanos = nanos;
         if (nanos != NEVER) {
-            scheduled = timers.schedule(ring, Math.max(0, nanos - timers.nanos()), TimeUnit.NANOSECONDS);
+            scheduled = timers.schedule(Bugs.guarded(ring), Math.max(0, nanos - timers.nanos()), TimeUnit.NANOSECONDS);
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.cleave.server.util;
 
+import io.cleave.core.Bugs;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,7 @@ public final class SharedRounds<T> {
         }
         var unused = CompletableFuture.completedFuture(work)
                 .thenCompose(Supplier::get)
-                .whenComplete((result, failure) -> {
+                .whenComplete(Bugs.guarded((result, failure) -> {
                     synchronized (this) {
                         running = false;
                     }
@@ -50,6 +51,6 @@ public final class SharedRounds<T> {
                         round.completeExceptionally(failure);
                     }
                     beginIfIdle();
-                });
+                }));
     }
 }

@@ -1,5 +1,6 @@
 package io.cleave.server.util;
 
+import io.cleave.core.Bugs;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -21,7 +22,7 @@ public interface Timers {
         return new Timers() {
             @Override
             public Scheduled schedule(Runnable task, long delay, TimeUnit unit) {
-                Future<?> waiting = thread.schedule(task, delay, unit);
+                Future<?> waiting = thread.schedule(Bugs.guarded(task), delay, unit);
                 return () -> waiting.cancel(false);
             }
 

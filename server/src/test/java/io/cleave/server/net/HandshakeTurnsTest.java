@@ -22,8 +22,8 @@ class HandshakeTurnsTest {
     private final EmbeddedChannel thread =
             EmbeddedChannel.builder().ticker(ticker).build();
     private final List<String> handled = new ArrayList<>();
-    private final HandshakeTurns turns =
-            new HandshakeTurns(thread.eventLoop(), () -> handled.size() * HandshakeTurns.TURN_NANOS / 2);
+    private final HandshakeTurns turns = new HandshakeTurns(
+            thread.eventLoop(), () -> handled.size() * HandshakeTurns.TURN_NANOS / 2, HandshakeTurns.FEW);
 
     @Test
     void aFewCallersNeverWait() {

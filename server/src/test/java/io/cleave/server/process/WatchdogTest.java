@@ -2,7 +2,6 @@ package io.cleave.server.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.ring.Address;
 import io.cleave.server.peer.ClusterIdentity;
 import io.cleave.server.peer.Peers;
@@ -142,18 +141,6 @@ class WatchdogTest {
         assertThat(ended.await(20, TimeUnit.SECONDS)).isTrue();
         end.complete(null);
         process.join();
-    }
-
-    @Test
-    void aFailureInAFuturesCallbackEndsTheProcess() throws InterruptedException {
-        start("node", () -> {
-                    var unused = CompletableFuture.completedFuture(0).thenRun(() -> {
-                        throw new IllegalStateException("planted");
-                    });
-                })
-                .join();
-
-        KnownBug.stillShows("kb16-swallowed-exceptions", () -> assertThat(exits).isNotEmpty());
     }
 
     private void check(int times) {

@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator.expiry;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.coordinator.state.CommitDraft;
 import io.cleave.core.coordinator.state.TermClock;
 import io.cleave.core.log.BackupMark;
@@ -92,7 +93,8 @@ final class BackupWait {
                             newest = round == sweptRound ? mark : newest;
                             notePace(mark);
                         },
-                        thread);
+                        thread)
+                .exceptionally(Bugs::report);
     }
 
     private void notePace(BackupMark mark) {

@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator.failover;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.coordinator.state.Pacing;
 import io.cleave.core.coordinator.state.TermClock;
 import io.cleave.core.log.LogEnds;
@@ -110,7 +111,8 @@ public final class LogClosings {
         closing.underWay = true;
         closing.nextAttemptAt = time.now() + GIVE_UP_ATTEMPT_MS;
         logs.close(evicted.logId())
-                .whenComplete((entries, failure) -> thread.execute(() -> ended(closing, attempt, failure)));
+                .whenComplete(
+                        Bugs.guarded((entries, failure) -> thread.execute(() -> ended(closing, attempt, failure))));
     }
 
     private void ended(Closing closing, int attempt, @Nullable Throwable failure) {

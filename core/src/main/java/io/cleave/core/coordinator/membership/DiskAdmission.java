@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator.membership;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.coordinator.state.TermClock;
 import io.cleave.core.log.LogEnds;
 import io.cleave.core.table.Member;
@@ -107,6 +108,7 @@ public final class DiskAdmission {
                         objections = found;
                         answered = true;
                     }
-                }));
+                }))
+                .exceptionally(Bugs::report);
     }
 }

@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator.membership;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.coordinator.state.TermClock;
 import io.cleave.core.log.LogEnds;
 import java.util.concurrent.Executor;
@@ -33,7 +34,8 @@ final class LogProbe {
             asking = true;
             askedAt = time.now();
             var unused = logs.knownDurable(logId)
-                    .whenComplete((durable, failure) -> thread.execute(() -> answered(failure == null ? durable : 0)));
+                    .whenComplete(Bugs.guarded(
+                            (durable, failure) -> thread.execute(() -> answered(failure == null ? durable : 0))));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.cleave.core.node.courier;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.topic.OwedRecords;
@@ -91,7 +92,8 @@ public final class InheritedBatches<T> {
                 .thenAccept(found -> environment.background().execute(() -> {
                     List<Parsed<T>> parsed = parse(found, from);
                     environment.mailbox().execute(() -> judge(owed, parsed, found.failure()));
-                }));
+                }))
+                .exceptionally(Bugs::report);
     }
 
     private List<Parsed<T>> parse(Reading found, long from) {

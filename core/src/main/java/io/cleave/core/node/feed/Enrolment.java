@@ -1,5 +1,6 @@
 package io.cleave.core.node.feed;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.Futures;
 import io.cleave.core.archive.Archive;
 import io.cleave.core.node.state.NodeEnvironment;
@@ -71,7 +72,8 @@ final class Enrolment {
                     for (int i = 0; i < starts.size(); i++) {
                         begin(newcomers.get(i), starts.get(i));
                     }
-                }));
+                }))
+                .exceptionally(Bugs::report);
     }
 
     private void begin(Newcomer newcomer, long start) {

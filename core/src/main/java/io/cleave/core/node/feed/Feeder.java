@@ -1,5 +1,6 @@
 package io.cleave.core.node.feed;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.node.courier.Courier;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.UnfedQueue;
@@ -155,7 +156,7 @@ final class Feeder {
         NodeEnvironment environment = site.environment();
         Draft.read(stretches, environment)
                 .whenCompleteAsync(
-                        (draft, failure) -> {
+                        Bugs.guarded((draft, failure) -> {
                             readingNanos = site.nanos() - readAtNanos;
                             if (failure != null) {
                                 stretches.forEach(stretch -> stretch.failed(failure));
@@ -168,7 +169,7 @@ final class Feeder {
                             } else {
                                 offer(draft, known);
                             }
-                        },
+                        }),
                         environment.mailbox());
     }
 

@@ -1,5 +1,6 @@
 package io.cleave.core.node.keep;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.archive.Archive;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.LostEntryException;
@@ -113,7 +114,7 @@ final class Rewrites {
                             ? site.mend(plan)
                             : site.findAges(plan).thenCompose(found -> new Rewrite(plan, site).run()))
                     .whenCompleteAsync(
-                            (done, failure) -> {
+                            Bugs.guarded((done, failure) -> {
                                 heapBytes -= bytes;
                                 running.remove(topic.hash());
                                 awaited.remove(topic.hash());
@@ -123,7 +124,7 @@ final class Rewrites {
                                     site.sound.values().removeIf(CompletableFuture::isCompletedExceptionally);
                                 }
                                 listener.ended(topic, site.bytesWritten, failure);
-                            },
+                            }),
                             environment.mailbox());
         });
     }

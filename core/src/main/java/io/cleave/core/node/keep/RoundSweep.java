@@ -1,5 +1,6 @@
 package io.cleave.core.node.keep;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.Futures;
 import io.cleave.core.node.serve.Keeping;
 import io.cleave.core.node.state.LocalPartition;
@@ -187,7 +188,8 @@ final class RoundSweep {
                             Iterator<Boolean> each = findings.iterator();
                             views.keySet().forEach(hash -> found(hash, each.next()));
                         },
-                        environment.mailbox());
+                        environment.mailbox())
+                .exceptionally(Bugs::report);
     }
 
     private CompletableFuture<Boolean> mayReachIntoCut(KeptView view) {

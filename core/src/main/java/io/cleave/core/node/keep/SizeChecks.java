@@ -1,5 +1,6 @@
 package io.cleave.core.node.keep;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.archive.Archive;
 import io.cleave.core.archive.Extent;
 import io.cleave.core.node.serve.TopicTrimmer;
@@ -120,15 +121,18 @@ final class SizeChecks {
         running.add(topic.hash());
         state.log.afterDurable(() -> {
             var unused = measure.get()
-                    .whenComplete((found, failure) -> environment.mailbox().execute(() -> {
-                        running.remove(topic.hash());
-                        if (failure != null) {
-                            failedAtNanos.put(topic.hash(), environment.clock().nanos());
-                        } else if (topic.equals(state.served(topic.hash()))) {
-                            use.accept(found);
-                        }
-                        startSome();
-                    }));
+                    .whenComplete(Bugs.guarded((found, failure) -> environment
+                            .mailbox()
+                            .execute(() -> {
+                                running.remove(topic.hash());
+                                if (failure != null) {
+                                    failedAtNanos.put(
+                                            topic.hash(), environment.clock().nanos());
+                                } else if (topic.equals(state.served(topic.hash()))) {
+                                    use.accept(found);
+                                }
+                                startSome();
+                            })));
         });
     }
 }

@@ -1,5 +1,6 @@
 package io.cleave.core.node.recovery;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.Clock;
 import io.cleave.core.Futures;
 import io.cleave.core.log.Expired;
@@ -92,12 +93,12 @@ final class RangeRewinder {
                 new HashRanges(Stream.ofNullable(request.range()).toList()));
         replayer.advance(earlier, request.entries())
                 .whenCompleteAsync(
-                        (unused, failure) -> {
+                        Bugs.guarded((unused, failure) -> {
                             finish(requests.remove(), earlier, failure);
                             if (!requests.isEmpty()) {
                                 read(requests.element());
                             }
-                        },
+                        }),
                         mailbox);
     }
 

@@ -1,5 +1,6 @@
 package io.cleave.core.node.recovery;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.Futures;
 import io.cleave.core.lifecycle.Losses;
 import io.cleave.core.log.LogReader;
@@ -76,7 +77,7 @@ public final class RemainsSearch {
                                     .thenAccept(remains -> remember(lives, losses, remains));
                         },
                         background)
-                .whenComplete((done, failure) -> ended(failure));
+                .whenComplete(Bugs.guarded((done, failure) -> ended(failure)));
     }
 
     private synchronized Map<Long, Long> takeWanted(long losses) {

@@ -1,5 +1,6 @@
 package io.cleave.core.node.recovery;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.Futures;
 import io.cleave.core.log.Logs;
 import io.cleave.core.log.LostEntryException;
@@ -239,7 +240,7 @@ public final class ReplayCache {
                         : environment.logs().knownDurable(writer.logId()))
                 .thenCompose(end -> toTheEnd ? replayToTheEnd(sofar, end) : replayer.keepUp(sofar, end))
                 .whenCompleteAsync(
-                        (replay, failure) -> {
+                        Bugs.guarded((replay, failure) -> {
                             archive.reading = false;
                             if (replay != null) {
                                 archive.whole = toTheEnd;
@@ -248,7 +249,7 @@ public final class ReplayCache {
                                 failed(writer, archive, failure);
                             }
                             whenRead.run();
-                        },
+                        }),
                         environment.mailbox());
     }
 

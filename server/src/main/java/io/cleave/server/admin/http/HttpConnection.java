@@ -1,5 +1,6 @@
 package io.cleave.server.admin.http;
 
+import io.cleave.core.Bugs;
 import io.cleave.server.admin.api.AdminException;
 import io.cleave.server.admin.api.Http;
 import io.cleave.server.net.PendingChannels;
@@ -84,7 +85,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
                 HttpVersion.HTTP_1_0.equals(request.protocolVersion()) ? HttpVersion.HTTP_1_0 : HttpVersion.HTTP_1_1;
         CompletableFuture<Http.Reply> answer = handler.answer(request, from, this::isAwaited);
         answerToGet = request.method().equals(HttpMethod.GET) ? answer : null;
-        answer.thenAcceptAsync(reply -> send(version, reply), channel.eventLoop());
+        answer.thenAcceptAsync(reply -> send(version, reply), channel.eventLoop())
+                .exceptionally(Bugs::report);
     }
 
     @Override

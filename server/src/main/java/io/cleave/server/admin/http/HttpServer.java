@@ -3,7 +3,6 @@ package io.cleave.server.admin.http;
 import io.cleave.core.ring.Address;
 import io.cleave.server.admin.api.AdminException;
 import io.cleave.server.admin.api.Http;
-import io.cleave.server.net.HandshakeTurns;
 import io.cleave.server.net.PendingChannels;
 import io.cleave.server.security.Keys;
 import io.cleave.server.util.ConfigException;
@@ -42,16 +41,12 @@ public final class HttpServer implements AutoCloseable {
     private static final int MAX_QUEUED_CALLS = 256;
     private static final int MAX_UNSENT_BYTES = 32 << 20;
 
-    /** More take turns, or an operator's call and a probe of liveness would wait for all of them. */
-    private static final int FEW_HANDSHAKES = 4;
-
     /** What one connection is read in one turn of the I/O thread. Every few bytes can be a chunk or a request to decode. */
     private static final int BYTES_PER_TURN = 4 << 10;
 
     private record Job(CompletableFuture<Http.Reply> reply, Supplier<Http.Reply> work) {}
 
     private final EventLoopGroup io;
-    private final HandshakeTurns handshakes;
     private final ThreadPoolExecutor workers;
     private final PendingChannels waiting = new PendingChannels(MAX_WAITING_CONNECTIONS);
     private final UnsentResponses unsent = new UnsentResponses(MAX_UNSENT_BYTES);
@@ -80,7 +75,6 @@ public final class HttpServer implements AutoCloseable {
         keys.ifPresent(own -> own.prepare(Keys.Side.SERVING_CLIENTS));
         io = new MultiThreadIoEventLoopGroup(
                 1, new DefaultThreadFactory(name + "-io", true), NioIoHandler.newFactory());
-        handshakes = new HandshakeTurns(io.next(), System::nanoTime, FEW_HANDSHAKES);
         workers = new ThreadPoolExecutor(
                 maxWorkers,
                 maxWorkers,
@@ -128,10 +122,7 @@ public final class HttpServer implements AutoCloseable {
 
     private void accept(Channel channel) {
         channel.config().setRecvByteBufAllocator(new FixedRecvByteBufAllocator(BYTES_PER_TURN).maxMessagesPerRead(1));
-        keys.ifPresent(own -> handshakes.install(
-                channel,
-                PendingChannels.sourceOf(channel),
-                () -> channel.pipeline().addFirst(own.handler(Keys.Side.SERVING_CLIENTS, channel.alloc()))));
+        keys.ifPresent(own -> waiting.beginTls(channel, own.handler(Keys.Side.SERVING_CLIENTS, channel.alloc())));
         HttpConnection connection = new HttpConnection(channel, waiting, unsent, this::answer);
         channel.pipeline().addLast(FewHeaders.codec(), new BodyReader(connection::isAnswering), connection);
     }

@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.api;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.Clock;
 import io.cleave.core.access.Permission;
 import io.cleave.core.log.LogReader;
@@ -150,7 +151,7 @@ public final class ListOffsetsApi {
                 }
             }
             CompletableFuture.allOf(searches.toArray(CompletableFuture[]::new))
-                    .whenComplete((done, failure) -> thread.execute(this::confirmStarts));
+                    .whenComplete(Bugs.guarded((done, failure) -> thread.execute(this::confirmStarts)));
         }
 
         /** The next owner is sure to know only of the expiry that this node had heard of while it was still the owner. */

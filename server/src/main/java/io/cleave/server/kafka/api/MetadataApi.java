@@ -299,7 +299,10 @@ public final class MetadataApi {
 
     private void handleRingQuestion(KafkaRequest request, MetadataRequestData asked, Executor thread) {
         if (asked.unknownTaggedFields().stream().anyMatch(field -> field.tag() == Tags.AWAIT_RING)) {
-            ringWaits.newerThan(request.tags().ring()).thenRun(() -> request.on(thread, () -> answerWithRing(request)));
+            ringWaits
+                    .newerThan(request.tags().ring())
+                    .thenRun(() -> request.on(thread, () -> answerWithRing(request)))
+                    .exceptionally(request::fail);
         } else if (!answerWithRing(request)) {
             refreshTable.run();
         }

@@ -1,6 +1,7 @@
 package io.cleave.server.kafka.api;
 
 import io.cleave.common.ListTags;
+import io.cleave.core.Bugs;
 import io.cleave.core.listing.ListPage;
 import io.cleave.core.listing.ListQuery;
 import io.cleave.core.protocol.TurnedAway;
@@ -116,7 +117,8 @@ public final class TopicListApi {
         Runnable granted = () -> thread.execute(() -> {
             var unused = answerWithPage(request, query)
                     .exceptionally(request::fail)
-                    .thenRun(() -> share.giveBack(ListQuery.MAX_PAGE_BYTES));
+                    .thenRun(() -> share.giveBack(ListQuery.MAX_PAGE_BYTES))
+                    .exceptionally(Bugs::report);
         });
         if (share.take(ListQuery.MAX_PAGE_BYTES, granted)) {
             granted.run();
@@ -306,7 +308,8 @@ public final class TopicListApi {
                             putOff(askers, "an owner hasn't answered in time");
                             finishListing();
                         }
-                    }));
+                    }))
+                    .exceptionally(Bugs::report);
             makeWayIfDue(asker);
         }
 
@@ -342,7 +345,7 @@ public final class TopicListApi {
             if (System.nanoTime() - beganAtNanos < PATIENCE.toNanos()
                     || Stream.concat(askers.stream(), waiting.values().stream().flatMap(Queue::stream))
                             .allMatch(sameToken)) {
-                thread.schedule(() -> makeWayIfDue(asker), LOOK_AGAIN.toNanos(), TimeUnit.NANOSECONDS);
+                thread.schedule(Bugs.guarded(() -> makeWayIfDue(asker)), LOOK_AGAIN.toNanos(), TimeUnit.NANOSECONDS);
                 return;
             }
             blocked = null;
@@ -368,7 +371,7 @@ public final class TopicListApi {
             listing = false;
             startListing();
         };
-        thread.schedule(resume, restNanos, TimeUnit.NANOSECONDS);
+        thread.schedule(Bugs.guarded(resume), restNanos, TimeUnit.NANOSECONDS);
     }
 
     private void refuseAsTooMany(ListQuery query, Queue<KafkaRequest> askers) {

@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.api;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.lifecycle.Siblings;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
@@ -100,7 +101,8 @@ final class TopicLookups {
                     } else {
                         away.remove(node);
                     }
-                });
+                })
+                .exceptionally(Bugs::report);
     }
 
     private static boolean isUnheard(TopicResult result) {

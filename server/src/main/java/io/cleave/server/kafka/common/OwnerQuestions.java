@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.common;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.protocol.TopicOrder;
@@ -77,7 +78,9 @@ final class OwnerQuestions {
         Question question = new Question(owner, subject.orders(), asker);
         if (mayShare) {
             lookups.put(subject, question);
-            var unused = question.over.thenRun(() -> lookups.remove(subject, question));
+            var unused = question.over
+                    .thenRun(() -> lookups.remove(subject, question))
+                    .exceptionally(Bugs::report);
         }
         question.leaveAfter(earlier);
         return new Attempt(question.left, asker.over());
@@ -115,25 +118,27 @@ final class OwnerQuestions {
         /** @param earlier an equal question that is on its way */
         void leaveAfter(@Nullable Question earlier) {
             var timer = thread.scheduleWithFixedDelay(
-                    this::check, LOOK_AGAIN.toNanos(), LOOK_AGAIN.toNanos(), TimeUnit.NANOSECONDS);
-            var unused = over.thenRun(() -> timer.cancel(false));
+                    Bugs.guarded(this::check), LOOK_AGAIN.toNanos(), LOOK_AGAIN.toNanos(), TimeUnit.NANOSECONDS);
+            var unused = over.thenRun(() -> timer.cancel(false)).exceptionally(Bugs::report);
             if (orders.size() > FEW_TOPICS) {
                 leaveInTurn();
             } else if (earlier == null) {
                 leave();
             } else {
-                var gathering = thread.schedule(this::leave, GATHERING.toNanos(), TimeUnit.NANOSECONDS);
-                unused = earlier.over.thenRun(() -> {
-                    gathering.cancel(false);
-                    leave();
-                });
+                var gathering = thread.schedule(Bugs.guarded(this::leave), GATHERING.toNanos(), TimeUnit.NANOSECONDS);
+                unused = earlier.over
+                        .thenRun(() -> {
+                            gathering.cancel(false);
+                            leave();
+                        })
+                        .exceptionally(Bugs::report);
             }
         }
 
         private void leaveInTurn() {
             OwnerWindow.Turn turn = windows.computeIfAbsent(owner.id(), absent -> new OwnerWindow(thread))
                     .join(orders.size());
-            var unused = over.thenRun(turn::end);
+            var unused = over.thenRun(turn::end).exceptionally(Bugs::report);
             if (turn.begun.isDone()) {
                 leave();
                 return;
@@ -150,7 +155,8 @@ final class OwnerQuestions {
                                     end();
                                 }
                             },
-                            thread);
+                            thread)
+                    .exceptionally(Bugs::report);
         }
 
         private void leave() {
@@ -163,7 +169,9 @@ final class OwnerQuestions {
                     ? sender.incarnation().logId()
                     : 0;
             call = calls.prepare(owner, id -> new Directory.Manage(id, orders, senderLog));
-            var unused = call.answer().thenAccept(results -> results.ifPresent(this::take));
+            var unused = call.answer()
+                    .thenAccept(results -> results.ifPresent(this::take))
+                    .exceptionally(Bugs::report);
             sentAtNanos = System.nanoTime();
             call.send();
             left.complete(true);

@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.common;
 
+import io.cleave.core.Bugs;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -42,7 +43,7 @@ final class OwnerWindow {
         private void begin() {
             hasPlace = true;
             underWay += orders;
-            var unused = thread.schedule(this::end, LONGEST_TURN.toNanos(), TimeUnit.NANOSECONDS);
+            var unused = thread.schedule(Bugs.guarded(this::end), LONGEST_TURN.toNanos(), TimeUnit.NANOSECONDS);
             begun.complete(null);
         }
 

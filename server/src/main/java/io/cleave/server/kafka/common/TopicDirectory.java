@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.common;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.Network;
@@ -176,7 +177,7 @@ public final class TopicDirectory {
         open.forEach(TrackedOrder::prepareNextAttempt);
 
         CompletableFuture<Boolean> pause = new CompletableFuture<>();
-        thread.schedule(() -> pause.complete(true), RETRY_AFTER.toNanos(), TimeUnit.NANOSECONDS);
+        thread.schedule(Bugs.guarded(() -> pause.complete(true)), RETRY_AFTER.toNanos(), TimeUnit.NANOSECONDS);
         return pause.thenCompose(over -> askOwners(open, inquiry));
     }
 

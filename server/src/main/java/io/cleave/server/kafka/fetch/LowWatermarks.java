@@ -2,6 +2,7 @@ package io.cleave.server.kafka.fetch;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import io.cleave.core.Bugs;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.topic.TopicView;
 import java.time.Duration;
@@ -55,12 +56,12 @@ public final class LowWatermarks {
         if (searches.tryAcquire()) {
             var unused = CompletableFuture.completedFuture(logs)
                     .thenCompose(view::start)
-                    .whenComplete((start, failure) -> {
+                    .whenComplete(Bugs.guarded((start, failure) -> {
                         searches.release();
                         if (failure == null) {
                             known.put(hash, new Known(view.life(), start, view.end(), view.deletedBefore()));
                         }
-                    });
+                    }));
         }
     }
 }

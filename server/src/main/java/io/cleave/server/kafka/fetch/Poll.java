@@ -1,6 +1,7 @@
 package io.cleave.server.kafka.fetch;
 
 import io.cleave.common.SystemClock;
+import io.cleave.core.Bugs;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.TopicView;
@@ -178,7 +179,7 @@ final class Poll {
         FetchedBytes scratch = new FetchedBytes(ByteBufAllocator.DEFAULT);
         var unused = new RecordReader(api.logs(), SystemClock.INSTANCE, thread, scratch, maxBytes)
                 .read(trials)
-                .whenComplete((read, failure) -> thread.execute(() -> {
+                .whenComplete(Bugs.guarded((read, failure) -> thread.execute(() -> {
                     scratch.close();
                     giveReservedBack();
                     trials.forEach(trial ->
@@ -187,7 +188,7 @@ final class Poll {
                             .mapToLong(PollResult::backlogBytes)
                             .sum();
                     advance();
-                }));
+                })));
     }
 
     private void reserveThen(Runnable reading) {
@@ -202,7 +203,7 @@ final class Poll {
 
     private void sleep(long nanos) {
         if (timeout == null) {
-            timeout = timer.schedule(this::hurry, nanos, TimeUnit.NANOSECONDS);
+            timeout = timer.schedule(Bugs.guarded(this::hurry), nanos, TimeUnit.NANOSECONDS);
         }
         session.sleep(() -> thread.execute(this::advance));
     }
@@ -269,10 +270,10 @@ final class Poll {
         prepared = next;
         Executor onThread = next.read().isDone() ? this::guarded : thread;
         var unused = next.read()
-                .whenComplete((read, failure) -> onThread.execute(() -> {
+                .whenComplete(Bugs.guarded((read, failure) -> onThread.execute(() -> {
                     ahead.wasOfUse(next.giveTo(backlogs, askedBytes));
                     readReserved(backlogs, startNanos);
-                }));
+                })));
     }
 
     private void readReserved(List<PollResult> backlogs, long startNanos) {
@@ -283,7 +284,7 @@ final class Poll {
         int limitBytes = Math.min(askedBytes, adoptedBytes + reservedBytes);
         var unused = new RecordReader(api.logs(), SystemClock.INSTANCE, thread, fetched, limitBytes)
                 .read(backlogs)
-                .whenComplete((read, failure) -> guarded(() -> {
+                .whenComplete(Bugs.guarded((read, failure) -> guarded(() -> {
                     if (failure != null) {
                         throw new CompletionException(failure);
                     }
@@ -302,7 +303,7 @@ final class Poll {
                             Math.min(hopedBytes, askedBytes - askedBytes / 8),
                             pool);
                     finish();
-                }));
+                })));
     }
 
     private void send() {

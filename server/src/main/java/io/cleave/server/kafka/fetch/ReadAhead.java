@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.fetch;
 
+import io.cleave.core.Bugs;
 import io.cleave.server.kafka.memory.MemoryPool;
 import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
@@ -50,8 +51,8 @@ final class ReadAhead {
         }
         if (pause == 0 && pool.isMostlyFree() && pool.tryTake(nextBytes)) {
             next = new NextResponse(api, rest, pool, nextBytes);
-            expiry = timer.schedule(this::drop, KEEP_NANOS, TimeUnit.NANOSECONDS);
-            var unused = next.read().thenRunAsync(() -> disk.goBeyond(rest), api.aheadThreads());
+            expiry = timer.schedule(Bugs.guarded(this::drop), KEEP_NANOS, TimeUnit.NANOSECONDS);
+            var unused = next.read().thenRunAsync(Bugs.guarded(() -> disk.goBeyond(rest)), api.aheadThreads());
         } else {
             pause = Math.max(0, pause - 1);
             api.aheadThreads().execute(() -> disk.goBeyond(backlogs));

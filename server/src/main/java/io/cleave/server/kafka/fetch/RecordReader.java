@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.fetch;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.Clock;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.LogReader;
@@ -221,7 +222,7 @@ final class RecordReader {
         for (int i = 0; i < places.size(); i++) {
             PollResult topic = topics.get(i);
             Taker taker = new Taker(topic);
-            var unused = places.get(i).whenComplete((found, failure) -> {
+            var unused = places.get(i).whenComplete(Bugs.guarded((found, failure) -> {
                 if (failure != null) {
                     taker.failed(failure);
                 } else if (found.isEmpty()) {
@@ -229,7 +230,7 @@ final class RecordReader {
                 } else {
                     runs.add(new BatchPass.Run(found, topic.bytesPerRecord(), topic.maxBytes(), taker));
                 }
-            });
+            }));
         }
         return copy(copied, shares, FIRST_WAVE).thenCompose(done -> {
             CompletableFuture<Void> pass =

@@ -97,7 +97,8 @@ record GroupCalls(GroupBroker broker, RelayedChanges relayed, Executor thread) {
                 .thenRun(() -> request.on(thread, () -> {
                     coming.forEach(answer -> answers.add(answer.join()));
                     askNext(request, questions, answers, each, response);
-                }));
+                }))
+                .exceptionally(request::fail);
     }
 
     <R> void coordinate(KafkaRequest request, GroupRequest<R> question, Consumer<R> answer) {

@@ -135,7 +135,8 @@ final class MembershipApi {
         if (error == GroupError.NOT_COORDINATOR && request.version() == RELAYED_HEARTBEAT) {
             var unused = relay.pass(heartbeat)
                     .thenAccept(code -> request.on(
-                            calls.thread(), () -> request.answer(new HeartbeatResponseData().setErrorCode(code))));
+                            calls.thread(), () -> request.answer(new HeartbeatResponseData().setErrorCode(code))))
+                    .exceptionally(request::fail);
             return;
         }
         request.answer(new HeartbeatResponseData().setErrorCode(codeOf(error)));
@@ -181,7 +182,8 @@ final class MembershipApi {
         CompletableFuture<Short> outcome = left.error() == GroupError.NOT_COORDINATOR
                 ? relay.passLeave(asked.groupId(), asked.memberId())
                 : CompletableFuture.completedFuture(HeartbeatRelay.codeOfOne(left));
-        var unused = outcome.thenAccept(code ->
-                request.on(calls.thread(), () -> request.answer(new LeaveGroupResponseData().setErrorCode(code))));
+        var unused = outcome.thenAccept(code -> request.on(
+                        calls.thread(), () -> request.answer(new LeaveGroupResponseData().setErrorCode(code))))
+                .exceptionally(request::fail);
     }
 }

@@ -175,7 +175,8 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits re
                     } else {
                         request.hangUp("it asked for the offsets of a group that this node doesn't serve");
                     }
-                }));
+                }))
+                .exceptionally(request::fail);
     }
 
     /** Leaves out the offsets of topics that have been deleted since. They expire like any other that isn't used. */

@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.Hashing;
+import io.cleave.core.Bugs;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.ring.Address;
@@ -95,7 +96,8 @@ public final class HomeNodes implements AutoCloseable {
             var unused = (question.mustReach() == Directory.WillYouRoute.ANY_NODES
                             ? agree(question.client())
                             : wouldRouteTo(question.mustReach()))
-                    .thenAccept(routes -> network.send(from, new Directory.RoutingAnswer(question.id(), routes)));
+                    .thenAccept(routes -> network.send(from, new Directory.RoutingAnswer(question.id(), routes)))
+                    .exceptionally(Bugs::report);
         } else if (message instanceof Directory.RoutingAnswer answer) {
             calls.answered(answer.id(), answer.routes());
         }
@@ -210,7 +212,7 @@ public final class HomeNodes implements AutoCloseable {
         }
         var unused = watcher.check(tables.get().members())
                 .thenAccept(this::become)
-                .whenComplete((done, failure) -> NEXT_CHECK.execute(this::checkReach));
+                .whenComplete(Bugs.guarded((done, failure) -> NEXT_CHECK.execute(this::checkReach)));
     }
 
     private void become(Fitness found) {

@@ -11,7 +11,6 @@ import io.cleave.server.kafka.wire.RequestMetrics;
 import io.cleave.server.kafka.wire.SlicedWrites;
 import io.cleave.server.metrics.Metric;
 import io.cleave.server.metrics.Samples;
-import io.cleave.server.net.HandshakeTurns;
 import io.cleave.server.net.PendingChannels;
 import io.cleave.server.security.Authenticator;
 import io.cleave.server.security.Keys;
@@ -22,14 +21,11 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -40,9 +36,6 @@ import org.slf4j.LoggerFactory;
 public final class KafkaPort implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(KafkaPort.class);
 
-    /** On one thread. More take turns, or appends would wait for all of them. */
-    private static final int FEW_HANDSHAKES = 4;
-
     private final Limits limits;
     private final MemoryPools budgets;
     private final Optional<Security> security;
@@ -51,7 +44,6 @@ public final class KafkaPort implements AutoCloseable {
     private final EventLoopGroup threads;
     private final AtomicInteger connections = new AtomicInteger();
     private final PendingChannels unauthenticated;
-    private final Map<EventLoop, HandshakeTurns> handshakes = new ConcurrentHashMap<>();
     private final IntervalLimiter refusalWarnings = new IntervalLimiter(Duration.ofSeconds(1));
 
     private volatile long reportedUntilNanos = System.nanoTime();
@@ -135,13 +127,7 @@ public final class KafkaPort implements AutoCloseable {
             admit(channel, handler, Principal.anonymous(audit));
         } else {
             SslHandler tls = security.get().keys().handler(Keys.Side.SERVING_CLIENTS, channel.alloc());
-            handshakes
-                    .computeIfAbsent(
-                            channel.eventLoop(), thread -> new HandshakeTurns(thread, System::nanoTime, FEW_HANDSHAKES))
-                    .install(
-                            channel,
-                            PendingChannels.sourceOf(channel),
-                            () -> channel.pipeline().addFirst(tls));
+            unauthenticated.beginTls(channel, tls);
             channel.pipeline()
                     .addLast(new SaslAuthenticator(
                             security.get().authenticator(), audit, handler::awaitsItsLogin, (token, principal) -> {

@@ -1,6 +1,7 @@
 package io.cleave.server.kafka.login;
 
 import io.cleave.common.Tags;
+import io.cleave.core.Bugs;
 import io.cleave.core.access.Scope;
 import io.cleave.server.audit.AuditEvent;
 import io.cleave.server.audit.AuditLog;
@@ -208,7 +209,7 @@ public final class SaslAuthenticator extends ByteToMessageDecoder {
                 : CompletableFuture.completedFuture(Optional.empty());
         context.channel().closeFuture().addListener(closed -> verdict.cancel(false));
         var unused = verdict.whenCompleteAsync(
-                (principal, failure) -> {
+                Bugs.guarded((principal, failure) -> {
                     if (failure != null
                             || state == State.DONE
                             || !context.channel().isActive()) {
@@ -226,7 +227,7 @@ public final class SaslAuthenticator extends ByteToMessageDecoder {
                         auditRefusal(context);
                         refuse(context, "its token is not a client's");
                     }
-                },
+                }),
                 context.executor());
     }
 

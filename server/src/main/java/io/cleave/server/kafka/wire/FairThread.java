@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.wire;
 
+import io.cleave.core.Bugs;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -9,12 +10,16 @@ import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Shares one thread's time among tokens. Each token's tasks run in order, and the next task is that of the token which has had
  * the least time lately. So whatever one token queues, another waits for a single task of it. Thread-safe.
  */
 public final class FairThread {
+    private static final Logger LOG = LoggerFactory.getLogger(FairThread.class);
+
     private final Executor thread;
     private final LongSupplier nanos;
     private final Map<String, Lane> lanes = new HashMap<>();
@@ -71,6 +76,10 @@ public final class FairThread {
         long startNanos = nanos.getAsLong();
         try {
             task.run();
+        } catch (RuntimeException e) {
+            // It would end this thread, and leave every other token's tasks undone.
+            LOG.error("A task failed", e);
+            Bugs.report(e);
         } finally {
             if (charge(lane, nanos.getAsLong() - startNanos)) {
                 askForAnotherTurn();

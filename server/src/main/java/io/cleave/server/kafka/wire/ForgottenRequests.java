@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.wire;
 
+import io.cleave.core.Bugs;
 import io.cleave.server.kafka.wire.OpenRequests.Slot;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
@@ -24,7 +25,8 @@ final class ForgottenRequests {
     /** It goes on after the connection has closed. Appends are too many for a timer each, so their connection looks at them. */
     static void watch(KafkaRequest request, Slot slot, EventLoop thread) {
         if (slot.isQuery()) {
-            Future<?> timer = thread.schedule(() -> giveUp(request), AFTER.toNanos(), TimeUnit.NANOSECONDS);
+            Future<?> timer =
+                    thread.schedule(Bugs.guarded(() -> giveUp(request)), AFTER.toNanos(), TimeUnit.NANOSECONDS);
             slot.whenReleased(() -> timer.cancel(false));
         }
     }
@@ -37,7 +39,7 @@ final class ForgottenRequests {
                 connection.finish(slot, Unpooled.EMPTY_BUFFER);
             };
             long left = slot.admittedAtNanos + AFTER.toNanos() - connection.nanos();
-            Future<?> timer = thread.schedule(giveUp, left, TimeUnit.NANOSECONDS);
+            Future<?> timer = thread.schedule(Bugs.guarded(giveUp), left, TimeUnit.NANOSECONDS);
             slot.whenReleased(() -> timer.cancel(false));
         }
     }

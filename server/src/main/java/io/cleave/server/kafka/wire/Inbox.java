@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.wire;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPool;
@@ -285,7 +286,7 @@ final class Inbox {
     private void pause(long nanos) {
         ScheduledFuture<?> earlier = throttled;
         if (earlier == null || (earlier.getDelay(TimeUnit.NANOSECONDS) < nanos && earlier.cancel(false))) {
-            throttled = channel.eventLoop().schedule(this::endThrottle, nanos, TimeUnit.NANOSECONDS);
+            throttled = channel.eventLoop().schedule(Bugs.guarded(this::endThrottle), nanos, TimeUnit.NANOSECONDS);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.wire;
 
+import io.cleave.core.Bugs;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -74,6 +75,6 @@ public final class SlicedWrites extends ChannelOutboundHandlerAdapter {
             context.pipeline().firstContext().close();
         }
         // A plain task would run before the thread looks at its sockets again.
-        var unused = context.executor().schedule(() -> sendSlice(context), 0, TimeUnit.NANOSECONDS);
+        var unused = context.executor().schedule(Bugs.guarded(() -> sendSlice(context)), 0, TimeUnit.NANOSECONDS);
     }
 }

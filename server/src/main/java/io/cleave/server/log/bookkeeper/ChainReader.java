@@ -1,6 +1,7 @@
 package io.cleave.server.log.bookkeeper;
 
 import com.google.common.base.Throwables;
+import io.cleave.core.Bugs;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.ReclaimedEntryException;
@@ -141,14 +142,14 @@ final class ChainReader {
     private void attempt(Key key, long pauseMillis) {
         var unused = fetch(key)
                 .whenCompleteAsync(
-                        (frame, failure) -> {
+                        Bugs.guarded((frame, failure) -> {
                             if (failure == null) {
                                 finish(key).forEach(waiter -> waiter.serve(frame));
                                 cache.put(key, frame);
                             } else {
                                 loop.schedule(() -> retry(key, failure), pauseMillis, TimeUnit.MILLISECONDS);
                             }
-                        },
+                        }),
                         loop);
     }
 
@@ -156,7 +157,7 @@ final class ChainReader {
     private void retry(Key key, Throwable failure) {
         CompletableFuture<Chain> refresh = refreshing.computeIfAbsent(key.logId(), chains::read);
         var unused = refresh.whenCompleteAsync(
-                (chain, storeFailure) -> {
+                Bugs.guarded((chain, storeFailure) -> {
                     refreshing.remove(key.logId(), refresh);
                     List<Waiter<?>> waiting = Objects.requireNonNull(waiters.get(key));
                     waiting.stream()
@@ -170,7 +171,7 @@ final class ChainReader {
                     } else {
                         attempt(key, RETRY_MILLIS);
                     }
-                },
+                }),
                 loop);
     }
 

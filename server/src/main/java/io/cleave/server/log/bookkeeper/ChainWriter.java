@@ -1,6 +1,7 @@
 package io.cleave.server.log.bookkeeper;
 
 import com.google.common.base.Throwables;
+import io.cleave.core.Bugs;
 import io.cleave.core.Invariant;
 import io.cleave.core.log.Logs;
 import io.cleave.core.table.Incarnation;
@@ -173,12 +174,12 @@ final class ChainWriter implements Logs.Writer {
                         .thenCompose(joined -> onNewLedger.apply(next.ledger().id()))
                         .thenComposeAsync(marked -> endOfCurrent(), loop)
                         .thenCompose(end -> switchTo(next, end)))
-                .whenComplete((done, bug) -> {
+                .whenComplete(Bugs.guarded((done, bug) -> {
                     rolling = false;
                     if (bug != null) {
                         FailStop.report(bug);
                     }
-                });
+                }));
     }
 
     private boolean isDue(LedgerAppender appender) {
@@ -296,7 +297,7 @@ final class ChainWriter implements Logs.Writer {
     private <T> void retry(Supplier<CompletableFuture<T>> attempt, CompletableFuture<T> result) {
         var unused = attempt.get()
                 .whenCompleteAsync(
-                        (value, failure) -> {
+                        Bugs.guarded((value, failure) -> {
                             if (stopped) {
                                 return;
                             }
@@ -308,7 +309,7 @@ final class ChainWriter implements Logs.Writer {
                                 LOG.warn("log {} waits for a new ledger: {}", writer, describe(failure));
                             }
                             loop.schedule(() -> retry(attempt, result), TICK_MILLIS, TimeUnit.MILLISECONDS);
-                        },
+                        }),
                         loop);
     }
 

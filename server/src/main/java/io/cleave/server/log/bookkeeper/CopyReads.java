@@ -1,5 +1,6 @@
 package io.cleave.server.log.bookkeeper;
 
+import io.cleave.core.Bugs;
 import io.cleave.server.log.time.Loop;
 import io.cleave.server.log.window.EntryPace;
 import io.netty.buffer.ByteBuf;
@@ -183,7 +184,7 @@ final class CopyReads {
         var unused = CompletableFuture.completedFuture(bookie.id)
                 .thenCompose(read.ask)
                 .whenCompleteAsync(
-                        (entry, failure) -> {
+                        Bugs.guarded((entry, failure) -> {
                             bookie.unanswered--;
                             read.awaited.remove(bookie);
                             if (failure == null) {
@@ -194,7 +195,7 @@ final class CopyReads {
                                 bookie.pace.timedOut();
                             }
                             advanceAll();
-                        },
+                        }),
                         loop);
     }
 

@@ -1,5 +1,6 @@
 package io.cleave.server.log.bookkeeper;
 
+import io.cleave.core.Bugs;
 import io.cleave.server.log.bookkeeper.StockBookies.Entry;
 import io.cleave.server.log.chain.Ledger;
 import java.util.ArrayList;
@@ -36,14 +37,14 @@ final class EntryCopier {
         var unused = forEach(
                         ensemble,
                         bookie -> bookies.read(bookie, id).thenCompose(entry -> copier.answered(bookie, entry)))
-                .whenComplete((done, failure) -> {
+                .whenComplete(Bugs.guarded((done, failure) -> {
                     // Without a failure every bookie has answered, and if one had the entry then all now have it.
                     if (failure == null) {
                         copier.exists.complete(false);
                     } else {
                         copier.exists.completeExceptionally(failure);
                     }
-                });
+                }));
         return copier.exists;
     }
 

@@ -1,5 +1,6 @@
 package io.cleave.server.log.bookkeeper;
 
+import io.cleave.core.Bugs;
 import io.cleave.server.log.bookkeeper.StockBookies.Entry;
 import io.cleave.server.log.chain.Ledger;
 import java.io.IOException;
@@ -51,7 +52,7 @@ final class LastEntries {
                         }
                     });
                 })
-                .whenComplete((done, failure) -> finishedOne());
+                .whenComplete(Bugs.guarded((done, failure) -> finishedOne()));
     }
 
     private synchronized void answered(

@@ -1,5 +1,6 @@
 package io.cleave.server.log.bookkeeper;
 
+import io.cleave.core.Bugs;
 import io.cleave.server.log.builtin.write.Tail;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.time.Loop;
@@ -91,7 +92,7 @@ final class LedgerAppender {
             bytesSent += bytes;
             bytesInFlight += bytes;
             var unused = append(entry, frame)
-                    .whenCompleteAsync((id, error) -> answered(entry, bytes, error), context.loop());
+                    .whenCompleteAsync(Bugs.guarded((id, error) -> answered(entry, bytes, error)), context.loop());
         }
     }
 
@@ -111,7 +112,7 @@ final class LedgerAppender {
         long covered = confirmed;
         var unused = note.renew()
                 .whenCompleteAsync(
-                        (done, error) -> {
+                        Bugs.guarded((done, error) -> {
                             noting = false;
                             if (error == null) {
                                 countDurable(covered);
@@ -119,7 +120,7 @@ final class LedgerAppender {
                             } else {
                                 fail(error);
                             }
-                        },
+                        }),
                         context.loop());
     }
 

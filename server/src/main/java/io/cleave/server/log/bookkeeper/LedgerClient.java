@@ -1,6 +1,7 @@
 package io.cleave.server.log.bookkeeper;
 
 import com.google.common.base.Throwables;
+import io.cleave.core.Bugs;
 import io.cleave.core.table.Incarnation;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
@@ -372,7 +373,9 @@ public final class LedgerClient implements AutoCloseable {
         RegistrationClient bookies = client.getMetadataClientDriver().getRegistrationClient();
         while (!closed.await(REFRESH_PAUSE.toMillis(), TimeUnit.MILLISECONDS)) {
             if (isConnected()) {
-                var unused = bookies.getWritableBookies().thenCompose(listed -> bookies.getReadOnlyBookies());
+                var unused = bookies.getWritableBookies()
+                        .thenCompose(listed -> bookies.getReadOnlyBookies())
+                        .exceptionally(Bugs::report);
             }
         }
     }

@@ -2,6 +2,7 @@ package io.cleave.server.log.bookkeeper;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import io.cleave.core.Bugs;
 import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.time.Scheduler;
@@ -102,6 +103,6 @@ final class ReadHandles {
     }
 
     private static void close(CompletableFuture<ReadHandle> handle) {
-        var unused = handle.thenAccept(ReadHandle::closeAsync);
+        var unused = handle.thenAccept(ReadHandle::closeAsync).exceptionally(Bugs::report);
     }
 }

@@ -1,5 +1,6 @@
 package io.cleave.server.log.chain;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.protocol.Records;
 import io.cleave.core.ring.Address;
@@ -77,14 +78,16 @@ public final class BorrowedChains {
         }
         Chain before = newest(logId);
         CompletableFuture<Chain> read = chains.read(logId);
-        read.thenRun(() -> loans.remove(logId));
+        read.thenRun(() -> loans.remove(logId)).exceptionally(Bugs::report);
         CompletableFuture<Chain> result = read.copy();
         scheduler.withTimeout(read.copy(), STORES_TURN_MILLIS).exceptionally(slow -> {
-            ask(logId).thenRun(() -> {
-                if (!newest(logId).equals(before)) {
-                    result.completeExceptionally(new IOException("the store doesn't answer"));
-                }
-            });
+            ask(logId)
+                    .thenRun(() -> {
+                        if (!newest(logId).equals(before)) {
+                            result.completeExceptionally(new IOException("the store doesn't answer"));
+                        }
+                    })
+                    .exceptionally(Bugs::report);
             return before;
         });
         return result;

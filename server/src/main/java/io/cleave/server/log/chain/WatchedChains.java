@@ -1,5 +1,6 @@
 package io.cleave.server.log.chain;
 
+import io.cleave.core.Bugs;
 import io.cleave.server.util.SharedRounds;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -64,7 +65,7 @@ public final class WatchedChains {
             lane.complete(null);
             return;
         }
-        var unused = store.watch(logId).whenComplete((found, failure) -> {
+        var unused = store.watch(logId).whenComplete(Bugs.guarded((found, failure) -> {
             if (failure == null) {
                 seen.put(logId, found);
                 readOn(changed, lane);
@@ -72,6 +73,6 @@ public final class WatchedChains {
                 changed.clear();
                 lane.completeExceptionally(failure);
             }
-        });
+        }));
     }
 }

@@ -1,5 +1,6 @@
 package io.cleave.server.store.member;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.ring.Address;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
@@ -162,7 +163,7 @@ public final class EmbeddedStore implements Monitored, AutoCloseable {
             roll = gate.tryToListen().orElse(null);
             answerPolls();
         }
-        chores.schedule(this::tryAgain, RECHECK_EVERY_SECONDS, TimeUnit.SECONDS);
+        chores.schedule(Bugs.guarded(this::tryAgain), RECHECK_EVERY_SECONDS, TimeUnit.SECONDS);
     }
 
     private void tryAgain() {
@@ -188,7 +189,8 @@ public final class EmbeddedStore implements Monitored, AutoCloseable {
         if (!wasAnswering) {
             answerPolls();
         }
-        chores.scheduleWithFixedDelay(() -> purge(disk), PURGE_EVERY_MINUTES, PURGE_EVERY_MINUTES, TimeUnit.MINUTES);
+        chores.scheduleWithFixedDelay(
+                Bugs.guarded(() -> purge(disk)), PURGE_EVERY_MINUTES, PURGE_EVERY_MINUTES, TimeUnit.MINUTES);
         chores.scheduleWithFixedDelay(
                 FailStop.guarded(disk.probe()), PROBE_EVERY_SECONDS, PROBE_EVERY_SECONDS, TimeUnit.SECONDS);
         chores.scheduleWithFixedDelay(FailStop.guarded(this::watchDisk), 1, 1, TimeUnit.SECONDS);

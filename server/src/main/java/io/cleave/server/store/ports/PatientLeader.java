@@ -1,5 +1,6 @@
 package io.cleave.server.store.ports;
 
+import io.cleave.core.Bugs;
 import java.io.IOException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -38,7 +39,7 @@ public class PatientLeader extends Leader {
                 Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "store-early-pings"));
         try {
             var unused = pings.scheduleWithFixedDelay(
-                    () -> getLearners().forEach(LearnerHandler::ping),
+                    Bugs.guarded(() -> getLearners().forEach(LearnerHandler::ping)),
                     member.getTickTime(),
                     member.getTickTime(),
                     TimeUnit.MILLISECONDS);

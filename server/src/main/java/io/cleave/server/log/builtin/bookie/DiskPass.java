@@ -1,5 +1,6 @@
 package io.cleave.server.log.builtin.bookie;
 
+import io.cleave.core.Bugs;
 import io.cleave.server.log.builtin.disk.EntrySpan;
 import io.cleave.server.log.builtin.disk.EntryStore;
 import io.cleave.server.log.builtin.disk.FileLocation;
@@ -78,7 +79,7 @@ final class DiskPass implements Runnable {
             end = End.LACKING;
         }
         if (pause != null) {
-            var unused = pause.thenRun(() -> parts.threads().execute(this));
+            var unused = pause.thenRun(() -> parts.threads().execute(this)).exceptionally(Bugs::report);
             return;
         }
         finished.run();

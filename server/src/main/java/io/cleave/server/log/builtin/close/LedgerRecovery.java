@@ -1,5 +1,6 @@
 package io.cleave.server.log.builtin.close;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.wire.BookieAnswer;
 import io.cleave.server.log.builtin.wire.Bookies;
@@ -62,7 +63,8 @@ final class LedgerRecovery {
                         this::askForNewest,
                         answers -> answers.values().stream().filter(telling).count() >= quorum
                                 || answers.keySet().containsAll(ledger.countedNodes()))
-                .thenRun(() -> examineFrom(ledger.first()));
+                .thenRun(() -> examineFrom(ledger.first()))
+                .exceptionally(Bugs::report);
     }
 
     /** The answer counts whenever it comes, even in the middle of the walk. */
@@ -97,7 +99,8 @@ final class LedgerRecovery {
                         case ABSENT -> endAt(entry);
                         case UNDECIDED -> giveUpOn(entry, answers);
                     }
-                });
+                })
+                .exceptionally(Bugs::report);
     }
 
     /**
@@ -158,7 +161,8 @@ final class LedgerRecovery {
 
     private void endAt(long end) {
         CompletableFuture.allOf(writtenBack.toArray(CompletableFuture<?>[]::new))
-                .thenRun(() -> ended.complete(ledger.endingAt(end, place -> stamp.everywhere())));
+                .thenRun(() -> ended.complete(ledger.endingAt(end, place -> stamp.everywhere())))
+                .exceptionally(Bugs::report);
     }
 
     /** A standby need not say that it lacks an entry, since its having one made none durable. */
@@ -193,7 +197,8 @@ final class LedgerRecovery {
                                     result.complete(new TreeMap<>(answers));
                                 }
                             },
-                            bookies.loop());
+                            bookies.loop())
+                    .exceptionally(Bugs::report);
         }
         return result;
     }

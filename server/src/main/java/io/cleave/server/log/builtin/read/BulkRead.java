@@ -1,5 +1,6 @@
 package io.cleave.server.log.builtin.read;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.log.RecordPosition;
 import io.cleave.core.log.RecordRequest;
 import io.cleave.core.log.RecordSink;
@@ -211,14 +212,14 @@ final class BulkRead {
             }
         };
         var unused = SingleReads.deliver(reader::readSingly, positions.subList(from, until), onward)
-                .whenComplete((nothing, failure) -> {
+                .whenComplete(Bugs.guarded((nothing, failure) -> {
                     next = until;
                     if (failure == null) {
                         goOn();
                     } else {
                         done.completeExceptionally(failure);
                     }
-                });
+                }));
     }
 
     private boolean give(ByteBuffer record) {

@@ -1,5 +1,6 @@
 package io.cleave.server.log.builtin.read;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.log.RecordPosition;
 import io.cleave.core.log.RecordRequest;
 import io.cleave.core.log.RecordSink;
@@ -71,7 +72,8 @@ public final class BulkReader {
                         .flatMap(ledger -> ledger.nodes().stream())
                         .map(tables.get()::member)
                         .filter(Objects::nonNull)
-                        .forEach(member -> ways.links().prepare(member.info().peer())));
+                        .forEach(member -> ways.links().prepare(member.info().peer())))
+                .exceptionally(Bugs::report);
     }
 
     Loop loop() {

@@ -1,6 +1,7 @@
 package io.cleave.server.log.builtin.read;
 
 import com.google.common.collect.ImmutableMap;
+import io.cleave.core.Bugs;
 import io.cleave.core.Futures;
 import io.cleave.server.log.builtin.wire.BookieAnswer;
 import io.cleave.server.log.builtin.wire.Bookies;
@@ -35,7 +36,7 @@ public final class DurableProbe {
             }
         }
         CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
-                .whenComplete((all, failure) -> durable.complete(0L));
+                .whenComplete(Bugs.guarded((all, failure) -> durable.complete(0L)));
         return durable;
     }
 

@@ -1,5 +1,6 @@
 package io.cleave.server.log.builtin.read;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.lifecycle.Losses;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.LostEntryException;
@@ -249,7 +250,8 @@ public final class EntryReader {
         long askedAt = bookies.loop().nanos();
         read.askedAt = askedAt;
         bookies.read(source.node(), source.ledgerId(), read.key.id())
-                .thenAcceptAsync(answer -> answered(read, source, askedAt, answer), bookies.loop());
+                .thenAcceptAsync(answer -> answered(read, source, askedAt, answer), bookies.loop())
+                .exceptionally(Bugs::report);
     }
 
     private void startAnotherRound(Read read) {
@@ -261,14 +263,14 @@ public final class EntryReader {
         long logId = read.key.logId();
         CompletableFuture<Chain> refresh = refreshing.computeIfAbsent(logId, chains.borrowed()::readOrBorrow);
         refresh.whenCompleteAsync(
-                (chain, failure) -> {
+                Bugs.guarded((chain, failure) -> {
                     refreshing.remove(logId, refresh);
                     read.storeAway = failure != null;
                     read.nextRoundAt = bookies.loop().nanos() + ROUND_NANOS;
                     if (inFlight.contains(read)) {
                         beginRound(read);
                     }
-                },
+                }),
                 bookies.loop());
     }
 
@@ -380,7 +382,8 @@ public final class EntryReader {
                     .thenAcceptAsync(
                             unheard -> result.completeExceptionally(
                                     unheard.isEmpty() ? forGood : UnheardNodes.waitingFor(unheard, ledgerId)),
-                            bookies.loop());
+                            bookies.loop())
+                    .exceptionally(Bugs::report);
         } else {
             result.completeExceptionally(forGood);
         }
@@ -399,7 +402,7 @@ public final class EntryReader {
                             chain -> EntryIds.entryOf(key.id()) < chain.firstKept()
                                     ? chain
                                     : chain.repair(source.ledgerId(), ledger -> ledger.doubting(source.node())))
-                    .whenCompleteAsync((chain, failure) -> reporting.remove(source), bookies.loop());
+                    .whenCompleteAsync(Bugs.guarded((chain, failure) -> reporting.remove(source)), bookies.loop());
         }
     }
 

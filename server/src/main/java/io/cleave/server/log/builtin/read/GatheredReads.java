@@ -1,5 +1,6 @@
 package io.cleave.server.log.builtin.read;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.log.RecordPosition;
 import io.cleave.core.log.RecordRequest;
 import io.cleave.core.log.RecordSink;
@@ -90,14 +91,14 @@ final class GatheredReads {
             BulkRead bulk = new BulkRead(
                     reader, new RecordRequest(positions, count, (long) count * GUESSED_RECORD_BYTES), this);
             unfinished = bulk;
-            var unused = bulk.start().whenComplete((nothing, failure) -> {
+            var unused = bulk.start().whenComplete(Bugs.guarded((nothing, failure) -> {
                 room.release(count);
                 if (failure != null) {
                     reads.forEach(read -> read.result().completeExceptionally(failure));
                 }
                 reads = List.of();
                 unfinished = null;
-            });
+            }));
             watch();
         }
 

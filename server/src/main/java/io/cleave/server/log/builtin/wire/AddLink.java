@@ -1,5 +1,6 @@
 package io.cleave.server.log.builtin.wire;
 
+import io.cleave.core.Bugs;
 import io.cleave.server.net.HelloReader;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -114,7 +115,7 @@ final class AddLink extends ByteToMessageDecoder {
     private void watch() {
         if (!watching && !unanswered.isEmpty()) {
             watching = true;
-            thread.schedule(this::failOverdue, 1, TimeUnit.SECONDS);
+            thread.schedule(Bugs.guarded(this::failOverdue), 1, TimeUnit.SECONDS);
         }
     }
 

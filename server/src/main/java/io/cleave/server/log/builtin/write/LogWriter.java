@@ -1,6 +1,7 @@
 package io.cleave.server.log.builtin.write;
 
 import com.google.common.collect.Lists;
+import io.cleave.core.Bugs;
 import io.cleave.core.Invariant;
 import io.cleave.core.log.Logs;
 import io.cleave.core.metrics.LatencyTotal;
@@ -366,7 +367,7 @@ public final class LogWriter implements Logs.Writer {
     private void record(Supplier<CompletableFuture<Chain>> change, Consumer<Chain> then) {
         change.get()
                 .whenCompleteAsync(
-                        (chain, failure) -> {
+                        Bugs.guarded((chain, failure) -> {
                             if (stopped) {
                                 return;
                             }
@@ -383,7 +384,7 @@ public final class LogWriter implements Logs.Writer {
                                 }
                                 stopAsFenced();
                             }
-                        },
+                        }),
                         bookies.loop());
     }
 
