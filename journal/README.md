@@ -32,7 +32,6 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Late changes are ordered less well during an upgrade from 5ad369d](bugs/late-changes-during-upgrade.md) | partly fixed |
 | [A healthy admin client that sets a value back can have its connection closed](bugs/healthy-edit-refused.md) | partly fixed |
 | [After a topic is created again, kafkajs's first commit for it is refused and not repeated](bugs/kafkajs-commit-dropped.md) | partly fixed |
-| [An exception in a task or a callback leaves work undone in silence](bugs/kb16-swallowed-exceptions.md) | partly fixed |
 | [The memory reserve for failovers has holes](bugs/kb21-holes-in-the-reserve.md) | partly fixed |
 | [While one topic has no owner, a Java producer with its own client id may not get at its healthy topics](bugs/named-producer-held-up.md) | partly fixed |
 | [librdkafka's deletion of a topic got NOT_CONTROLLER on a cluster without faults](bugs/rdkafka-not-controller.md) | partly fixed |
@@ -41,7 +40,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [librdkafka's transactions can fail although they have time left](bugs/rdkafka-transactions-fail-under-faults.md) | open |
 | [A topic with a comma in its name can't be copied to a second site](bugs/comma-stops-second-site.md) | partly fixed |
 | [Clients of one token can keep each other's large requests waiting](bugs/clients-of-one-token-share-memory.md) | partly fixed |
-| [librdkafka dropped an unlisted feed that it had named](bugs/named-unlisted-topic-is-dropped.md) | partly fixed |
+| [librdkafka dropped an unlisted topic that it had named](bugs/named-unlisted-topic-is-dropped.md) | partly fixed |
 | [With a size limit and kept records, regular backups keep the status failing and the disks over the limit](bugs/regular-backups-lift-size-limit.md) | partly fixed |
 | [Java's consumer can dial a frozen node many times before it asks another](bugs/java-consumer-redials-frozen-node.md) | open |
 | [A list of groups could be short if another lister had the same name](bugs/twin-shortens-group-list.md) | partly fixed |
@@ -553,6 +552,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [With a zone down, one hung disk had healthy nodes evicted](bugs/zone-down-hung-disk-evicts-healthy.md) | fixed |
 | [With a zone down, a log stayed on its writer's own disk after a neighbour's pause](bugs/zone-down-log-stays-on-own-disk.md) | fixed |
 | [A waiting carrier held up other families' carriers](bugs/carrier-stalls-other-carriers.md) | fixed |
+| [A carrier that moved while its heir was reading could leave a batch out of its member](bugs/heir-delivers-past-dropped-batch.md) | fixed |
+| [An exception in a task or a callback leaves work undone in silence](bugs/kb16-swallowed-exceptions.md) | fixed |
 | [After an accepted loss, a node that had a lost ledger couldn't be drained](bugs/drain-never-ends-after-loss.md) | fixed |
 | [The steps for a migration and a second site still lost or skipped records](bugs/mirror-steps-miss-cases.md) | fixed |
 | [A new feed filled slow links with repeated offers](bugs/new-feed-jams-limited-links.md) | fixed |

@@ -1,6 +1,6 @@
 # An exception in a task or a callback leaves work undone in silence
 
-Status: partly fixed.
+Status: fixed.
 
 It was known by reasoning. We found no input that throws such an exception, so the tests plant one.
 
@@ -17,10 +17,12 @@ They get no timer, which would cost each append: their connection's check looks 
 
 A connection's own timers, among them its check for stalls, close it if they throw (`ConnectionTest.aTimerThatFails…`).
 
-**What is left.** Java has no hook for an exception in a future's callback, so each has to be wrapped, and about a hundred places drop a future. Other single tasks and timers of the shared threads are not, nor are the callbacks inside a log's reads. Making every exception in a Netty task fatal
-would let any request that trips a bug end a node, which is worse.
+Every other chain of futures that nobody awaits now ends in `Bugs.report`, and every timer's task is `Bugs.guarded`. Error Prone's `FutureReturnValueIgnored` listed those places. Netty tells only its logger of a failed task or listener, so `NettyFailures` takes them from there.
+A broken invariant, or an exception that only a bug can cause, then ends the process, as it would on the node's thread. A failed read, a timeout or damaged bytes don't. Nor does a failure in one request's own work, which closes its connection.
 
-Known issue: if a bug in Cleave throws an exception inside a callback or a single network task, the process carries on with that piece of work undone, so a
-request can hang until its client's timeout. No trigger is known. If one server keeps timing out while its status is healthy, restart it and report its log.
+A task that threw on a query thread used to end that thread, after which the node hung up on its queries although it looked healthy. `FairThread` now goes on.
 
-**Tests.** `FailedCallbackTest` and `ControllerTest.aBugInACallback…`, which failed before their fixes, `WatchdogTest.aRepeatedTaskOfThePeersThatFailsEndsTheProcess`, and `aFailureInAFuturesCallbackEndsTheProcess`, which is expected to fail.
+**Cost.** A bug in shared work now costs a failover instead of a hang. Nothing checks that new code ends its chains in that way.
+
+**Tests.** `FailedCallbackTest` and `ControllerTest.aBugInACallback…`, which failed before their fixes, and `WatchdogTest.aRepeatedTaskOfThePeersThatFailsEndsTheProcess`.
+`SwallowedBugsTest` plants a broken invariant in six kinds of place. It replaces a marked test that dropped a bare future of its own, which no change to Cleave could have made pass.

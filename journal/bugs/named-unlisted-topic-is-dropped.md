@@ -1,20 +1,23 @@
-# librdkafka dropped an unlisted feed that it had named
+# librdkafka dropped an unlisted topic that it had named
 
 Status: partly fixed.
 
 **Found by** independent testing.
 
-**How it showed.** A consumer that also had a pattern, or asked for all topics, never got the feed or skipped records.
+**How it showed.** A consumer that also had a pattern never got a feed or a member that it named. One that asked for all topics lost it for a moment, and skipped records if it had no commit.
 
 **Cause.** librdkafka takes the list of all topics as the truth about named ones too.
 
-**Fix.** Carriers and feeds are always listed. Members can't be, since a consumer with a pattern never names them to any node, so such a consumer still can't read one.
+**Fix.** Carriers and feeds are always listed. A list for librdkafka, or for software that may be built on it, also has the members to which that client subscribes.
+It may ask any node or gateway, which may never have heard those names. So `SubscribedMembers` asks the owners of all groups for the members that have its host and its `client.id`, among the groups that its token may use.
+Groups are stored, so that holds across failovers. If an owner doesn't answer, the list waits.
 
-**Why the rest can't be fixed.** We recorded all that such a consumer of librdkafka 2.0.2 sent to three nodes in 20 s. Of its 92 packets, 36 named the topic that its pattern matched, and none had the member's name or its prefix.
-So no server can tell it from a consumer that has only the pattern, and the only list that would serve it has every member, which is what an unlisted family is there to avoid.
+Remembering at each node what a client has named was rejected. That is lost in a restart, and never says when the client has gone.
 
-**What wasn't built.** A consumer that names a member, and lists all topics itself, does show that name to some node. But it may ask any other for the list, so every list would have to ask every node what that client has named.
+**Why the rest can't be fixed.** A consumer with a pattern never names the member to any node. We recorded all that such a consumer of librdkafka 2.0.2 sent to three nodes in 20 s. Of its 92 packets, 36 named the topic that its pattern matched, and none had the member's name or its prefix.
+So no server can tell it from a consumer that has only the pattern, and the only list that would serve it has every member, which is what an unlisted family is there to avoid. It is told "Subscribed topic not available", and commits nothing there.
 
-**Test.** `FeedIT.anUnlistedFamilysFeedIsListedAndARefusedOneLeavesNothing`. `FeedIT.kcatReadsAnUnlistedMemberThatItNamesBesideAPattern` is marked as expected to fail.
+**Test.** `FeedIT.librdkafkaKeepsAnUnlistedMemberThatItNames…`, directly and through a gateway, and `anUnlistedFamilysFeedIsListed…`. `FeedIT.kcatReadsAnUnlistedMemberThatItNamesBesideAPattern` is marked as expected to fail.
 
-**Cost.** A pattern that covers the prefix now matches the carrier and the feed.
+**Cost.** A pattern that covers the prefix now matches the carrier and the feed. librdkafka's also keeps the members that it had when the family was declared, and matches those that another consumer with its host and `client.id` names.
+While there is an unlisted family, each such list costs a question for each partition of the ring. A gateway makes one more request for it in any case.

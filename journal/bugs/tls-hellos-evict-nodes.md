@@ -10,8 +10,7 @@ Status: fixed.
 
 **Fix.** While over 64 callers at a secure peer port have yet to prove themselves, `HandshakeTurns` handles their bytes in turns of 5 ms, one address after the other. Connections that are established never wait for it.
 
-**Cost.** With so many callers, handshakes get about five sixths of the thread. The other ports are as they were: the same burst held a client's appends for 1.7 s at a Kafka port, which [the security guide](../../docs/operating/security.md) allows.
-The bookie's port wasn't tried.
+**Cost.** With so many callers, handshakes get about five sixths of the thread. The same burst held a client's appends for 1.7 s at a Kafka port, so [the other ports take turns too](tls-hellos-hold-up-appends.md).
 
 **Tests.** `HandshakeTurnsTest`, whose test of a crowd fails if nobody waits. The tester's script now shows no eviction, with one burst or with 30 s of them at every node. A node that was restarted while
 strangers held 200 handshakes at each peer port joined again.

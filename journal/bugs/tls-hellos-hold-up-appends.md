@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** A thread of the Kafka port handled every handshake that was ready before it looked at its other sockets again, and 2,048 could be pending.
 
-**Fix.** The Kafka port has [the peer port's turns](tls-hellos-evict-nodes.md): with over four unfinished handshakes on a thread, they get 5 ms at a time, one address after the other. A flood still costs CPU time, and one from a caller's own address can still push out that caller's handshake. No server can tell those two apart before the handshake.
+**Fix.** The Kafka, admin and metrics ports have [the peer port's turns](tls-hellos-evict-nodes.md): with over four unfinished handshakes on a thread, they get 5 ms at a time, one address after the other. The bookie's port has the peer port's limit. A flood still costs CPU time, and one from a caller's own address can still push out that caller's handshake. No server can tell those two apart before the handshake.
 
-**Test.** `HandshakeTurnsTest`, and `SlowHandshakesIT` for the port itself. The delay of appends under a flood was not measured.
+**Test.** `HandshakeTurnsTest`, and `SlowHandshakesIT` for the ports themselves. The delay of appends under a flood was not measured.
 
 **Cost.** A crowd of real logins takes a fifth longer.
