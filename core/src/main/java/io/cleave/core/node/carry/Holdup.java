@@ -61,6 +61,11 @@ final class Holdup {
         }
 
         @Override
+        public boolean isProbe() {
+            return true;
+        }
+
+        @Override
         public boolean accepts(Carried.Reply reply) {
             if (isWanted() && !(needsDiskSpace && reply.outcome() == Outcome.DISK_FULL)) {
                 end();

@@ -61,6 +61,11 @@ public final class Courier<E, R> {
         /** It went unanswered or was put off, or its item may have moved. */
         default void isRepeated() {}
 
+        /** If so, its answer doesn't show that its item has dealt with anything. */
+        default boolean isProbe() {
+            return false;
+        }
+
         /** Returns false to have the errand repeated after a pause. */
         boolean accepts(R reply);
     }
@@ -163,7 +168,9 @@ public final class Courier<E, R> {
             R reply = replies.get(i);
             if (kind.isPutOff.test(reply) || !trip.accepts(reply)) {
                 pause(trip);
-            } else if (watched != null && kind.hash.applyAsLong(watched) == kind.hash.applyAsLong(trip.errand())) {
+            } else if (watched != null
+                    && !trip.isProbe()
+                    && kind.hash.applyAsLong(watched) == kind.hash.applyAsLong(trip.errand())) {
                 watched = null;
             }
         }
@@ -271,8 +278,8 @@ public final class Courier<E, R> {
             List<Trip<E, R>> due = paused;
             paused = new ArrayList<>();
             due.stream().filter(Trip<E, R>::isWanted).forEach(trip -> {
-                trip.isRepeated();
                 add(trip);
+                trip.isRepeated();
             });
         }
     }
