@@ -53,7 +53,10 @@ public enum RecordKind {
     NOTES(45, FormatLevel.FIFTH),
 
     /** A topic's whole state except for its producers, which stay as they are. */
-    AMENDED(46, FormatLevel.FIFTH);
+    AMENDED(46, FormatLevel.FIFTH),
+
+    /** A node of a topic's index that was written before it was full, to save memory. Its later children may have lower levels. */
+    EARLY_INDEX(47, FormatLevel.SIXTH);
 
     private static final @Nullable RecordKind[] BY_CODE = new RecordKind[256];
 
@@ -85,7 +88,7 @@ public enum RecordKind {
     /** Whether it changes just one item that exists, whose stamp then shows that. */
     boolean isRoutine() {
         return switch (this) {
-            case APPEND, INDEX, GROUP, TRANSACTOR, BEGIN, COMMIT, ABORT -> true;
+            case APPEND, INDEX, EARLY_INDEX, GROUP, TRANSACTOR, BEGIN, COMMIT, ABORT -> true;
             default -> false;
         };
     }

@@ -12,12 +12,23 @@ import java.util.stream.Stream;
  * 16: sixteen pointers of one level fold into one of the next. So metadata grows with the logarithm of a topic's
  * history, and any offset is that many reads away.
  *
+ * <p>A node that is short of memory folds early instead, so that the edge stays within {@link #SMALL_BYTES}. That makes the tree
+ * deeper and narrower.
+ *
  * <p>It is kept encoded, so that copying it to a checkpoint or to another node is one array copy.
  */
 final class IndexEdge {
     static final int FANOUT = 16;
 
-    private final ByteWriter pointers;
+    /** Every topic is counted with so much from its start. */
+    static final int SMALL_BYTES = 128;
+
+    private static final int LONG_POINTER_BYTES = 20;
+
+    /** Full nodes never get from here to {@link Pointer#LOST_LEVEL}. */
+    private static final int HIGHEST_EARLY_LEVEL = 13;
+
+    private ByteWriter pointers;
     private long lastLog;
     private int unfolded;
 
@@ -48,7 +59,11 @@ final class IndexEdge {
     }
 
     void add(long offset, RecordPosition batch) {
+        boolean wasSmall = isSmall();
         new Pointer(offset, 0, false, batch).writeTo(pointers, lastLog);
+        if (wasSmall) {
+            shrink();
+        }
         lastLog = batch.logId();
         unfolded++;
     }
@@ -59,7 +74,49 @@ final class IndexEdge {
 
     void writeFullNode(ByteWriter out) {
         byte[] edge = pointers.toBytes();
-        PointerCursor first = cursorAt(edge, beforeLastNode(edge));
+        writeNode(edge, beforeLastNode(edge), out);
+    }
+
+    /** Of all pointers but the first {@code kept}. */
+    void writeEarlyNode(int kept, ByteWriter out) {
+        writeNode(pointers.toBytes(), kept, out);
+    }
+
+    /** Gives spare room back, and says whether the edge is small now. */
+    boolean shrink() {
+        if (!isSmall() && pointers.size() <= SMALL_BYTES) {
+            pointers = new ByteWriter(SMALL_BYTES).raw(pointers.toBytes(), 0, pointers.size());
+        }
+        return isSmall();
+    }
+
+    /** The most pointers that can stay if the others are to be folded and the edge is to be small, or -1. No level is divided, so levels never rise to the right. */
+    int keptByEarlyFold() {
+        int kept = -1;
+        int start = 0;
+        int levelBefore = Integer.MAX_VALUE;
+        PointerCursor cursor = new PointerCursor(new ByteReader(pointers.toBytes()));
+        for (int place = 0; start + LONG_POINTER_BYTES <= SMALL_BYTES && cursor.next(); place++) {
+            int level = cursor.pointer().level();
+            kept = level < levelBefore && level < HIGHEST_EARLY_LEVEL ? place : kept;
+            levelBefore = level;
+            start = cursor.end();
+        }
+        return kept;
+    }
+
+    void foldEarly(int children, RecordPosition node) {
+        byte[] edge = pointers.toBytes();
+        fold(edge, before(children, edge), node);
+        shrink();
+    }
+
+    private boolean isSmall() {
+        return pointers.capacity() <= SMALL_BYTES;
+    }
+
+    private static void writeNode(byte[] edge, int kept, ByteWriter out) {
+        PointerCursor first = cursorAt(edge, kept);
         first.pointer().writeTo(out, 0);
         out.raw(edge, first.end(), edge.length - first.end());
     }
@@ -67,7 +124,10 @@ final class IndexEdge {
     /** Replaces the full node's pointers with one to where that node was written. */
     void fold(RecordPosition node) {
         byte[] edge = pointers.toBytes();
-        int kept = beforeLastNode(edge);
+        fold(edge, beforeLastNode(edge), node);
+    }
+
+    private void fold(byte[] edge, int kept, RecordPosition node) {
         PointerCursor cursor = cursorAt(edge, kept - 1);
         long lastKeptLog = cursor.log();
         pointers.truncate(cursor.end());
@@ -104,11 +164,15 @@ final class IndexEdge {
 
     /** How many pointers come before the last node's. */
     private static int beforeLastNode(byte[] edge) {
+        return before(FANOUT, edge);
+    }
+
+    private static int before(int last, byte[] edge) {
         int count = new PointerCursor(new ByteReader(edge)).advance(Integer.MAX_VALUE);
-        if (count < FANOUT) {
+        if (count < last || last == 0) {
             throw new MalformedException("a topic's index has fewer pointers than it says");
         }
-        return count - FANOUT;
+        return count - last;
     }
 
     private static PointerCursor cursorAt(byte[] edge, int place) {

@@ -29,11 +29,22 @@ record IndexedView(
         AbortIndex aborts)
         implements TopicView {
     private static final int MAX_BATCHES_PER_READ = 2048;
+    private static final int EARLY_FANOUT = 2;
     private static final int SMALL_BATCH_BYTES = 256;
 
     private record Found(AppendRecord header, StoredBatch batch) {}
 
-    private record Sought(long offset, long records, int batches) {}
+    /** @param fanout how many children the nodes are taken to have */
+    private record Sought(long offset, long records, int batches, double fanout) {
+        Sought(long offset, long records, int batches) {
+            this(offset, records, batches, IndexEdge.FANOUT);
+        }
+
+        Sought below(List<Pointer> children) {
+            return new Sought(
+                    offset, records, batches, children.size() < IndexEdge.FANOUT ? EARLY_FANOUT : IndexEdge.FANOUT);
+        }
+    }
 
     @Override
     public CompletableFuture<Long> start(LogReader logs) {
@@ -120,7 +131,7 @@ record IndexedView(
                         && covered < sought.batches()
                         && pointers.get(to).offset() - sought.offset() < sought.records();
                 to++) {
-            covered += Math.pow(IndexEdge.FANOUT, pointers.get(to).level());
+            covered += Math.pow(sought.fanout(), pointers.get(to).level());
         }
         List<Pointer> needed = pointers.subList(from, to);
         long neededLimit = to < pointers.size() ? pointers.get(to).offset() : limit;
@@ -138,7 +149,8 @@ record IndexedView(
                     for (; read < nodes.size() && !nodes.get(read).isEmpty(); read++) {
                         children.addAll(nodes.get(read));
                     }
-                    return descend(logs, children, Pointer.endOf(needed, read - 1, neededLimit), sought);
+                    return descend(
+                            logs, children, Pointer.endOf(needed, read - 1, neededLimit), sought.below(nodes.get(0)));
                 });
     }
 
@@ -194,11 +206,13 @@ record IndexedView(
         }
         return logs.readIndexNode(position).thenApply(bytes -> {
             ByteReader in = new ByteReader(bytes);
-            expect(RecordKind.read(in) == RecordKind.INDEX && in.int64() == hash);
+            RecordKind kind = RecordKind.read(in);
+            boolean isEarly = kind == RecordKind.EARLY_INDEX;
+            expect((isEarly || kind == RecordKind.INDEX) && in.int64() == hash);
             List<Pointer> children = Pointer.readAll(in);
             expect(!children.isEmpty());
             for (Pointer child : children) {
-                expect(child.level() == pointer.level() - 1);
+                expect(isEarly ? child.level() < pointer.level() : child.level() == pointer.level() - 1);
             }
             return children;
         });

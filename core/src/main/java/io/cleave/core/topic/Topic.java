@@ -31,7 +31,6 @@ public final class Topic implements RingItem {
     private static final int TOMBSTONES_FREE_HEAP_BYTES = 640;
 
     private static final int HEAP_BYTES_PER_PRODUCER = 128;
-    private static final int MIN_INDEX_HEAP_BYTES = 128;
 
     /** A writer or two, and their restarts. The number of topics bounds what these take. */
     private static final int FEW_PRODUCERS = 4;
@@ -169,7 +168,7 @@ public final class Topic implements RingItem {
     /** An estimate. An empty topic counts as much as one with a producer and a few batches, since it will have them. */
     @Override
     public int heapBytes() {
-        int contents = Math.max(MIN_INDEX_HEAP_BYTES, index.heapBytes())
+        int contents = Math.max(IndexEdge.SMALL_BYTES, index.heapBytes())
                 + Math.max(1, producers.length) * heapBytesPerProducer()
                 + settings.heapBytes()
                 + (family == null ? 0 : family.heapBytes())

@@ -29,6 +29,11 @@ public record TopicMemory(long capacityBytes) {
         return capacityBytes / 2;
     }
 
+    /** From here on indexes stop growing. It is a little below the limit, so that they never take a node beyond that. */
+    public long indexLimitBytes() {
+        return limitBytes() - limitBytes() / 32;
+    }
+
     /** How many topics fit under the limit, if they are like the ones given. Without any, it assumes small ones. */
     public long topicLimit(long topics, long theirBytes) {
         double each = topics > 0 && theirBytes > 0

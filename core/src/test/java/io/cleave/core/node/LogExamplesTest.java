@@ -117,6 +117,7 @@ class LogExamplesTest {
         Set<RecordKind> found = EnumSet.of(
                 RecordKind.NOTES,
                 RecordKind.AMENDED,
+                RecordKind.EARLY_INDEX,
                 RecordKind.BLOCK,
                 RecordKind.EXTENTS,
                 RecordKind.MARK,

@@ -26,6 +26,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -174,6 +176,19 @@ class TopicLimitTest {
 
     @Test
     void aFailoverFindsRoomAfterTheTopicsOfFullNodesHaveGrownLongHistories() {
+        failOverFullNodeAfter(255, (topic, round) -> new Batch(0, topic, Append.NO_PRODUCER, -1, 1, 0), Runnable::run);
+    }
+
+    @Test
+    void andAfterEachHasHadFourProducers() {
+        failOverFullNodeAfter(
+                4,
+                (topic, round) -> new Batch(0, topic, round, 0, 1, 0),
+                check -> KnownBug.stillShows("kb21-holes-in-the-reserve", check::run));
+    }
+
+    private static void failOverFullNodeAfter(
+            int rounds, BiFunction<String, Integer, Batch> batchOf, Consumer<Runnable> judge) {
         ClusterShape onePartitionEach =
                 new ClusterShape(3, 3, 1, 3, 3, Duration.ZERO, SMALL.limits(), SMALL.patience());
         Scenario.idle(onePartitionEach, s -> {
@@ -184,10 +199,10 @@ class TopicLimitTest {
                 filled.subList(0, 3).forEach(topic -> s.delete(node, topic));
                 List<String> own = filled.subList(3, filled.size());
                 topics.addAll(own);
-                List<Append> batches = own.stream()
-                        .map(topic -> new Batch(0, topic, Append.NO_PRODUCER, -1, 1, 0).attempt(0))
-                        .toList();
-                for (int round = 0; round < 255; round++) {
+                for (int round : IntStream.range(0, rounds).toArray()) {
+                    List<Append> batches = own.stream()
+                            .map(topic -> batchOf.apply(topic, round).attempt(0))
+                            .toList();
                     assertThat(s.appendAll(node, batches)).allMatch(each -> each.outcome() == Outcome.OK);
                 }
             }
@@ -197,10 +212,8 @@ class TopicLimitTest {
             s.cluster.hostOf(dead).crash();
             s.world.runFor(20 * SECOND);
 
-            KnownBug.stillShows(
-                    "kb21-holes-in-the-reserve",
-                    () -> assertThat(s.table().partitions())
-                            .noneMatch(partition -> partition.owner().equals(dead)));
+            judge.accept(() -> assertThat(s.table().partitions())
+                    .noneMatch(partition -> partition.owner().equals(dead)));
             s.cluster.hostOf(dead).start();
             s.awaitRest();
         });

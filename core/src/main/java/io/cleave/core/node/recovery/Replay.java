@@ -17,6 +17,7 @@ import io.cleave.core.ring.TransactionRef;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.AppendRecord;
 import io.cleave.core.topic.CarrierMarks;
+import io.cleave.core.topic.EarlyNodes;
 import io.cleave.core.topic.FedOffset;
 import io.cleave.core.topic.LostAppends;
 import io.cleave.core.topic.Topic;
@@ -168,7 +169,8 @@ public final class Replay {
     }
 
     private void apply(ByteReader record, RecordPosition position, EntryHeader header) {
-        switch (RecordKind.read(record)) {
+        RecordKind kind = RecordKind.read(record);
+        switch (kind) {
             case APPEND -> {
                 AppendRecord append = AppendRecord.read(record);
                 Topic topic = topics.get(append.hash());
@@ -180,10 +182,12 @@ public final class Replay {
                     topics.put(topic, header.stamp());
                 }
             }
-            case INDEX -> {
+            case INDEX, EARLY_INDEX -> {
                 Topic topic = topics.get(record.int64());
                 if (topic != null && gaps.isOutdated(topic)) {
                     LostAppends.applyIndexNode(topic, record, position);
+                } else if (topic != null && kind == RecordKind.EARLY_INDEX) {
+                    EarlyNodes.apply(topic, record, position);
                 } else if (topic != null) {
                     topic.applyIndexNode(position);
                 }

@@ -112,7 +112,7 @@ final class SearchPass {
                 AppendRecord header = AppendRecord.read(record);
                 collectorOf(header.hash()).ifPresent(each -> each.batch(header, position, stamp));
             }
-            case INDEX -> collectorOf(record.int64()).ifPresent(each -> each.indexNode(record, position));
+            case INDEX, EARLY_INDEX -> collectorOf(record.int64()).ifPresent(each -> each.indexNode(record, position));
             case BLOCK ->
                 collectorOf(record.int64(), record.int64()).ifPresent(each -> each.block(whole.get(), position));
             case EXTENTS ->

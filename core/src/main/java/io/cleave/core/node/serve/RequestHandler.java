@@ -303,7 +303,7 @@ public final class RequestHandler {
         store.keeping.appended(topic.settings(), append.batch().remaining());
 
         local.meter.appended(append);
-        store.changed(topic);
+        store.appended(topic);
         return new Appended(
                 Outcome.OK, offset, "", appendTime, isFed ? FeedBatch.bytesAdded(topic.name(), append.records()) : 0);
     }

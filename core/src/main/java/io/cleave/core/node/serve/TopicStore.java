@@ -13,6 +13,7 @@ import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.RingItem;
 import io.cleave.core.ring.TopicId;
 import io.cleave.core.table.FormatLevel;
+import io.cleave.core.topic.EarlyNodes;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicAmendments;
@@ -108,6 +109,14 @@ public final class TopicStore {
 
     boolean hasRoomForTopic() {
         return state.topicHeapBytes() < memory.limitBytes();
+    }
+
+    /** After its batch has been added to the log. */
+    void appended(Topic topic) {
+        if (state.topicHeapBytes() >= memory.indexLimitBytes()) {
+            EarlyNodes.writeIfGrown(topic, state.log);
+        }
+        changed(topic);
     }
 
     boolean hasRoomForPromisedPartition() {
