@@ -80,7 +80,7 @@ nodes and such a hot node used 59% of that node's limit. We haven't run the 400-
 ## What is left open
 
 - A topic's index grows with the logarithm of its history, to about a kilobyte. That is counted as it happens, but never refused.
-  If every topic of a full node gets a long history, its reserve is used up, and its failover waits for memory.
+  A nearly full node [now keeps it from growing](bugs/kb21-holes-in-the-reserve.md).
 - A new lease holder knows no sizes of a node that died before its term began. It guesses them from their ranges, and
   [leaves a margin](bugs/kb21-holes-in-the-reserve.md). The reserve covers any error in that for one lost node, but not for several.
 - The reserve is sized for nodes with equal heaps. A node much larger than the rest can hold a partition that no other can inherit,

@@ -31,11 +31,29 @@ the one that the lease holder plans with, so a slightly low guess costs nothing.
 that might yet adopt it (`OverfullHeirs`). A node's own earlier log has no limit, or a node that had grown beyond it could never restart. Nor has a dead destination's unfinished copy: counting it too could leave the log that matters without room for good.
 `TopicLimitTest.anHeirThatWasGivenTooMuch…` plays this in the simulator. It wasn't run with real processes.
 
-**Indexes may grow into the reserve. This is open.** The growth is counted, so no heir is overfilled, but a failover may then find no room and wait, as in `whatFitsInNoReserveWaitsForItsOwnNode`.
-`TopicLimitTest.aFailoverFindsRoomAfter…` fills three nodes, gives each topic 255 batches and kills a node. It is expected to fail.
-One alternative is to refuse appends to existing topics on a healthy node. Another was tried: counting every topic from the start with the 1 KiB that a long history's index may take. That test's failover then found room,
-but its node took 36 topics instead of 130 to 180, and an existing cluster at half of its limit would be beyond its whole reserve as soon as it was upgraded. So it was undone.
-What is left to try is writing a grown index's edge to the log and dropping it from memory, which needs a new stored form.
+**Indexes grew into the reserve. From format level 6 on they don't.** The growth was counted, so no heir was overfilled, but a failover could then find no room and wait.
+
+| option | verdict |
+| --- | --- |
+| Refuse appends to existing topics. | It stops a healthy node for fear of a fault. |
+| Count every topic from the start with the 1 KiB that a long index may take. | Tried and undone. A node took 36 topics instead of 130 to 180, and a half-full cluster would be beyond its reserve when upgraded. |
+| Write a grown edge to the log, and read it back for the next append. | That append would wait for a read. |
+| **Write nodes before they are full** (`EarlyNodes`). | Chosen. Within 3% of its limit, a node folds the shortest end of an edge that brings it back to the 128 bytes with which every topic is counted. |
+
+The edge then works as a binomial counter, so a dozen pointers go far. In a unit test with short pointers, one topic stayed within those bytes for all of 6 million batches. Real pointers are about half as long again, which by that arithmetic gives about a million.
+After that the edge grows as before, since the tree may have only 14 levels.
+
+The cost is a deeper tree for what is written meanwhile. These are counts from that test:
+
+| batches | more bytes in the log for each | fetches to read all, before and now | reads of records and nodes, before and now |
+| --- | --- | --- | --- |
+| 20,000 | 1.8 | 10 and 32 | 21,390 and 23,017 |
+| 6 million | 6.4 | 2,930 and 3,024 | 6.4 and 10.0 million |
+
+`TopicLimitTest.aFailoverFindsRoomAfter…` failed before and passes now, and `EarlyNodeExamplesTest` has the index itself. The simulations of families, carriers, kept topics and losses also passed once with every node folding at 30 bytes.
+
+**Other growth can still reach the reserve. This is open.** That is each topic's second to fourth producer, [tenants' allowances](tenant-fills-topic-memory.md) and groups' offsets. None can be moved to the log, since each request needs it.
+Refusing them at the limit [was tried](tenant-fills-topic-memory.md), and refused every restarted writer after a failover. Counting them from the start fails as it did for indexes. `TopicLimitTest.andAfterEachHasHadFourProducers` is expected to fail.
 A node's last topic also passes its limit, so a full node's single partition just fails to fit into another full node's reserve.
 
-Known issue: when nodes are near their limit of topics, a failover can wait for memory, because topics with long histories grow into the reserve. No record is lost. Add nodes or memory before `cleave status` shows nodes near their limit.
+Known issue: when nodes are near their limit of topics, a failover can wait for memory, because topics' further producers and groups' offsets can grow into the reserve. No record is lost. Add nodes or memory before `cleave status` shows nodes near their limit.
