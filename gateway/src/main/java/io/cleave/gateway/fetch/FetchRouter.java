@@ -107,10 +107,8 @@ public final class FetchRouter implements Activity {
             long next = subscription.wakeRested(now);
             boolean mayWait = subscription.ready().isEmpty() || memory.hasRoomForResults();
             boolean isDue = isDue(current, now);
-            if (isDue && mayWait && !current.hasAskedForEnds) {
-                awaitEnds(current, now);
-            }
-            long awaitedUntil = awaitNews(current, now);
+            long endsUntil = isDue && mayWait ? awaitEnds(current, now) : Long.MIN_VALUE;
+            long awaitedUntil = Math.max(endsUntil, awaitNews(current, now));
             boolean awaits = now < awaitedUntil && mayWait;
             if (awaits || !isDue) {
                 long due = now < current.deadlineNanos ? current.deadlineNanos : current.deadlineNanos + GRACE_NANOS;
@@ -188,7 +186,7 @@ public final class FetchRouter implements Activity {
         fetch.subscribe(
                 asked, subscription, fits ? FetchWindow.WHOLE : FetchWindow.somewhereIn(named, memory.roomForTopics()));
         fetch.turn = subscription.sessions().stream()
-                .filter(session -> session.isPassedOver() && !transport.isThrottled(session.node))
+                .filter(session -> session.isPassedOver() && !session.isEmpty() && !transport.isThrottled(session.node))
                 .min(Comparator.comparingLong(session -> session.passedOverAtNanos))
                 .orElse(null);
         current = fetch;
@@ -234,13 +232,21 @@ public final class FetchRouter implements Activity {
         return until;
     }
 
-    private void awaitEnds(OpenFetch fetch, long now) {
-        fetch.hasAskedForEnds = true;
+    /** Returns until when the fetch waits for partitions that are between owners. Their new owners are then asked too. */
+    private long awaitEnds(OpenFetch fetch, long now) {
+        if (fetch.endsAwaitedUntilNanos == NEVER) {
+            fetch.endsAwaitedUntilNanos = now + SILENCE_TIMEOUT_NANOS;
+        } else if (now >= fetch.endsAwaitedUntilNanos || !fetch.lacksAPartitionThatMayCome(subscription)) {
+            return Long.MIN_VALUE;
+        }
         for (OwnerSession session : fetch.ownersOwingEnds(subscription)) {
             if (!transport.isThrottled(session.node)) {
                 await(session, true, now);
             }
         }
+        return subscription.hasResting() && fetch.lacksAPartitionThatMayCome(subscription)
+                ? fetch.endsAwaitedUntilNanos
+                : Long.MIN_VALUE;
     }
 
     private static void await(OwnerSession session, boolean onlyCheck, long now) {
@@ -288,7 +294,7 @@ public final class FetchRouter implements Activity {
         long next = NEVER;
         for (OwnerSession session : turn == null ? sessions : Set.of(turn)) {
             boolean isAwaited = now < session.awaitedUntilNanos;
-            if (!isAwaited && (onlyAwaited || (session.hasNews && transport.isThrottled(session.node)))) {
+            if (!isAwaited && (onlyAwaited || session.isEmpty() || (session.hasNews && transport.isThrottled(session.node)))) {
                 continue;
             }
             if (session.isPolling) {
@@ -350,6 +356,7 @@ public final class FetchRouter implements Activity {
                     session.slownessNanos = clock.nanos() - now;
                 } else {
                     session.readNanos = clock.nanos() - now;
+                    session.readsSlowly = session.readNanos > SILENCE_TIMEOUT_NANOS;
                 }
                 session.accepted(response);
                 boolean isFresh = current != null && !current.isAnswering && now >= current.startedAtNanos;

@@ -1,4 +1,6 @@
 package io.cleave.gateway.fetch;
+import java.util.Optional;
+import io.cleave.client.internal.transport.Activity;
 
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.server.kafka.common.Refusal;
@@ -32,7 +34,8 @@ final class OpenFetch {
     /** It has been given its turn at the memory for responses, or is waiting for it. */
     boolean isAnswering;
 
-    boolean hasAskedForEnds;
+    /** Once it is due: until when it waits for the ends that its reader needs. */
+    long endsAwaitedUntilNanos = Activity.NEVER;
 
     /** The only owner that is asked, until it has answered or has had its time. */
     @Nullable
@@ -40,6 +43,7 @@ final class OpenFetch {
 
     private final boolean incremental;
     private final QuietEnds quietEnds;
+    private final Optional<Errors> unconfirmed;
     private final FetchResponseData response;
     private boolean hasRefusals;
     private boolean isPartial;
@@ -49,6 +53,7 @@ final class OpenFetch {
         startedAtNanos = nowNanos;
         incremental = asked.sessionEpoch() > 0;
         quietEnds = QuietEnds.of(request, asked);
+        unconfirmed = Unconfirmed.errorFor(request, asked);
         int bearableBytes = Math.min(maxResponseBytes, request.memory().responseBytesPerSecond());
         maxBytes = Math.max(0, Math.min(asked.maxBytes(), bearableBytes));
         minBytes = Math.max(1, Math.min(asked.minBytes(), maxBytes));
@@ -91,12 +96,9 @@ final class OpenFetch {
             if (!subscription.follows(name)) {
                 Refusal refusal = Refusal.of(name);
                 if (refusal == null) {
-                    addUnconfirmed(name, withoutRecords(name, -1, -1));
+                    unconfirmed.ifPresent(error -> refuse(name, error));
                 } else {
-                    add(
-                            name,
-                            withoutRecords(name, -1, -1)
-                                    .setErrorCode(refusal.error().code()));
+                    refuse(name, refusal.error());
                 }
             }
         });
@@ -119,15 +121,24 @@ final class OpenFetch {
         Set<OwnerSession> owing = new HashSet<>();
         for (ReaderCursor cursor : quietEnds.candidates(subscription)) {
             OwnerSession session = cursor.session;
-            if (session != null
-                    && session.isResponsive
-                    && cursor.result == null
-                    && !isConfirmed(cursor)
-                    && quietEnds.isOwed(cursor, startedAtNanos)) {
+            if (session != null && session.isResponsive && lacksEnd(cursor)) {
                 owing.add(session);
             }
         }
         return owing;
+    }
+
+    /** Whether the response would have to do without a partition that the last one had, and whose owner hasn't stalled. */
+    boolean lacksAPartitionThatMayCome(Subscription subscription) {
+        return quietEnds == QuietEnds.ALWAYS
+                && subscription.cursors().stream()
+                        .anyMatch(cursor -> !cursor.wasUnconfirmed
+                                && (cursor.session == null || cursor.session.isResponsive)
+                                && lacksEnd(cursor));
+    }
+
+    private boolean lacksEnd(ReaderCursor cursor) {
+        return cursor.result == null && !isConfirmed(cursor) && quietEnds.isOwed(cursor, startedAtNanos);
     }
 
     /** Takes the results that fit, first those of the topics that have waited longest. A response that isn't incremental must name all the other topics too. */
@@ -164,18 +175,15 @@ final class OpenFetch {
                         withoutRecords(cursor.name, cursor.highWatermark, cursor.stable)
                                 .setLogStartOffset(cursor.lowWatermark),
                         subscription);
-            } else if (!incremental) {
-                addUnconfirmed(
-                        cursor.name,
-                        cursor.isToldOfBacklog()
-                                ? withoutRecords(cursor.name, cursor.reportedHighWatermark, cursor.reportedStable)
-                                : withoutRecords(cursor.name, -1, -1));
+            } else if (quietEnds == QuietEnds.ALWAYS) {
+                subscription.leaveUnconfirmed(cursor, response.sessionId() != 0);
+                unconfirmed.ifPresent(error -> refuse(cursor.name, error));
             }
         }
         return FetchMessages.groupedByTopic(response);
     }
 
-    /** A high watermark without records tells a reader that it has reached the end, so it must be newer than the fetch. */
+    /** A high watermark must cover every append that was acknowledged before the fetch. */
     private boolean isConfirmed(ReaderCursor cursor) {
         OwnerSession session = cursor.session;
         return session != null
@@ -184,13 +192,12 @@ final class OpenFetch {
                 && Math.max(session.confirmedAtNanos, cursor.confirmedAtNanos) >= startedAtNanos;
     }
 
-    private void addUnconfirmed(PartitionRef name, PartitionData data) {
-        if (quietEnds != QuietEnds.EVERY_SECOND) {
-            add(name, data);
-        }
+    private void refuse(PartitionRef name, Errors error) {
+        add(name, withoutRecords(name, -1, -1).setErrorCode(error.code()));
     }
 
     private void report(ReaderCursor cursor, PartitionData data, Subscription subscription) {
+        cursor.wasUnconfirmed = false;
         cursor.reportedHighWatermark = data.highWatermark();
         cursor.reportedStable = data.lastStableOffset();
         subscription.moved().remove(cursor);

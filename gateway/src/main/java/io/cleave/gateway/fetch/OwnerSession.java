@@ -47,8 +47,11 @@ final class OwnerSession {
     /** The owner's last answer had something for the reader, but came too late to be served. */
     boolean hasNews;
 
-    /** It has answered since a fetch last began to wait for it. */
-    boolean isResponsive;
+    /** False from when a fetch begins to wait for it until it answers. */
+    boolean isResponsive = true;
+
+    /** Its latest poll for records took longer than a fetch waits for an end. */
+    boolean readsSlowly;
 
     /** Until then the open fetch waits for the owner to confirm that news, unless it does so sooner. */
     long awaitedUntilNanos = Long.MIN_VALUE;
@@ -65,7 +68,7 @@ final class OwnerSession {
     /** How long the latest poll for records took. */
     long readNanos;
 
-    /** Since when the owner has had records that the reader didn't get because memory was full. */
+    /** Since when the owner has had records that the reader didn't get, because memory was full or it had stopped asking. */
     long passedOverAtNanos = Activity.NEVER;
 
     OwnerSession(int node) {

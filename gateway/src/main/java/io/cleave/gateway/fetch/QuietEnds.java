@@ -11,7 +11,7 @@ import org.apache.kafka.common.message.FetchRequestData;
  * the reader needs. See journal/ends-through-a-gateway.md.
  */
 enum QuietEnds {
-    /** A reader that asks for a session keeps the last end that it was given, so it needs only the changes. */
+    /** A reader in a session keeps the last end that it was given, so it needs only the changes. */
     WHEN_CHANGED {
         @Override
         Collection<ReaderCursor> candidates(Subscription subscription) {
@@ -36,21 +36,24 @@ enum QuietEnds {
         }
     },
 
-    /** Other readers want every partition in every response, and would take -1 for its end. */
+    /**
+     * Other fetches want every partition in their response, and one that can't be given costs the reader a retry. That is still
+     * better than reading every backlog at the pace of a slow owner.
+     */
     ALWAYS {
         @Override
         boolean isOwed(ReaderCursor cursor, long nowNanos) {
-            return !cursor.isToldOfBacklog();
+            return !cursor.isToldOfBacklog() || cursor.session == null || !cursor.session.readsSlowly;
         }
     };
 
     static final long REPEAT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     static QuietEnds of(KafkaRequest request, FetchRequestData asked) {
-        if (asked.sessionEpoch() >= 0) {
+        if (asked.sessionEpoch() > 0) {
             return WHEN_CHANGED;
         }
-        return request.client().toleratesOmittedPartitions() ? EVERY_SECOND : ALWAYS;
+        return asked.sessionEpoch() < 0 && request.client().toleratesOmittedPartitions() ? EVERY_SECOND : ALWAYS;
     }
 
     Collection<ReaderCursor> candidates(Subscription subscription) {

@@ -48,6 +48,9 @@ final class ReaderCursor {
     /** Whether the reader has been given a result since it last named an offset. */
     boolean isServed;
 
+    /** The latest response had to do without its owner's word. */
+    boolean wasUnconfirmed;
+
     ReaderCursor(PartitionRef name, boolean readsCommitted) {
         this.readsCommitted = readsCommitted;
         this.name = name;
@@ -59,7 +62,6 @@ final class ReaderCursor {
         return session != null && session.isCurrent(this);
     }
 
-    /** Then that high watermark can be repeated unconfirmed, since it doesn't say that the reader has reached the end. */
     boolean isToldOfBacklog() {
         return endAmong(reportedHighWatermark, reportedStable) > offset;
     }

@@ -77,7 +77,7 @@ final class Subscription {
     }
 
     Collection<OwnerSession> sessions() {
-        sessions.values().removeIf(session -> session.isEmpty() && !session.isPolling);
+        sessions.values().removeIf(session -> session.isEmpty() && !session.isPolling && !session.isPassedOver());
         return sessions.values();
     }
 
@@ -133,6 +133,10 @@ final class Subscription {
             memory.addTopic(cursor.name, -1);
             takeResult(cursor);
             moved.remove(cursor);
+            if (cursor.wasUnconfirmed && cursor.session != null) {
+                // When the reader comes back for it, a slow owner would be too late again.
+                cursor.session.passOver(clock.nanos());
+            }
             leave(cursor);
         }
     }
@@ -171,6 +175,14 @@ final class Subscription {
             held.remove(cursor);
         }
         return result;
+    }
+
+    /** @param inNewSession its reader then knows no end, and must be told of it as of a change */
+    void leaveUnconfirmed(ReaderCursor cursor, boolean inNewSession) {
+        cursor.wasUnconfirmed = true;
+        if (inNewSession) {
+            moved.add(cursor);
+        }
     }
 
     boolean hasHeld() {

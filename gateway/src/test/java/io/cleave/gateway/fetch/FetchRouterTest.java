@@ -1,4 +1,9 @@
 package io.cleave.gateway.fetch;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.Random;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -47,8 +52,11 @@ class FetchRouterTest implements Clock {
     private final FetchMemory memory = new FetchMemory(Limits.SMALL);
     private final FetchRouter router = new FetchRouter(polls, this, memory, reader.budgets.responses(), Runnable::run);
     private long nanos;
+    private short version = VERSION;
     private int maxWaitMillis = 500;
     private int sessionEpoch = -1;
+    private int sessionId;
+    private boolean keepsSession;
     private int maxBytes = Integer.MAX_VALUE;
 
     @Test
@@ -216,8 +224,9 @@ class FetchRouterTest implements Clock {
         answer(0, Map.of(two.get(0), withRecord(0)), new RawTaggedField(Tags.PARTIAL_FETCH, new byte[0]));
         assertThat(polls.isCheck(0)).isTrue();
         answer(0, Map.of(), new RawTaggedField(Tags.PARTIAL_FETCH, new byte[0]));
+        pass(Duration.ofMillis(310));
 
-        assertThat(answerAbout(two.get(1)).highWatermark()).isEqualTo(-1);
+        assertThat(answerAbout(two.get(1)).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
     }
 
     @Test
@@ -268,6 +277,7 @@ class FetchRouterTest implements Clock {
     @Test
     void aReaderWithASessionIsGivenAQuietPartitionsEndOnce() {
         sessionEpoch = 0;
+        keepsSession = true;
         leaveBehind(atEnd(0));
 
         raceWithQuietOwner(1);
@@ -285,7 +295,7 @@ class FetchRouterTest implements Clock {
         fetch(Map.of(QUICK, 2L, SLOW, 0L));
         answer(0, Map.of(QUICK, withRecord(2)));
         pass(Duration.ofMillis(310));
-        assertThat(answerAbout(SLOW).highWatermark()).isEqualTo(-1);
+        assertThat(answerAbout(SLOW).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
 
         fetch(Map.of(QUICK, 3L, SLOW, 0L));
         answer(0, Map.of(QUICK, withRecord(3)));
@@ -304,6 +314,103 @@ class FetchRouterTest implements Clock {
         answer(1, Map.of(SLOW, withRecord(0)));
 
         assertThat(answerAbout(SLOW).records().sizeInBytes()).isPositive();
+    }
+
+    /** Owners answer, stall and take appends at random, and the reader often asks for the same offset again. */
+    @ParameterizedTest
+    @CsvSource({"4, -1", "11, -1", "12, -1", "12, 0"})
+    void anAnswerWithoutAnErrorHasAnEndThatCoversAllEarlierAppends(short fetchVersion, int epoch) {
+        version = fetchVersion;
+        sessionEpoch = epoch;
+        Random random = new Random(1);
+        List<String> topics = List.of(QUICK, SLOW);
+        long[] ends = {1, 1};
+        Set<String> told = new HashSet<>();
+        for (int i = 0; i < 300; i++) {
+            ends[random.nextInt(2)]++;
+            long[] confirmed = ends.clone();
+            fetch(Map.of(QUICK, 0L, SLOW, 0L));
+            Optional<FetchResponseData> response = response();
+            for (; response.isEmpty(); response = response()) {
+                int node = random.nextInt(3);
+                if (polls.isOpen(node)) {
+                    PartitionData data = inLife(1, polls.isCheck(node) ? atEnd(0) : withRecord(0));
+                    answer(node, Map.of(topics.get(node), data.setHighWatermark(ends[node])));
+                } else {
+                    pass(Duration.ofMillis(random.nextInt(400)));
+                }
+            }
+            for (var topic : response.get().responses()) {
+                PartitionData data = topic.partitions().get(0);
+                if (data.errorCode() == Errors.NONE.code()) {
+                    told.add(topic.topic());
+                    assertThat(data.highWatermark()).isGreaterThanOrEqualTo(confirmed[topics.indexOf(topic.topic())]);
+                }
+            }
+        }
+        assertThat(told).hasSameElementsAs(topics);
+    }
+
+    /** Any partition's error would make it drop the whole response and rejoin its group. */
+    @Test
+    void kafkajsIsToldNothingOfAStalledOwnersPartition() {
+        version = 11;
+        fetch(Map.of(QUICK, 0L, SLOW, 0L));
+        answer(0, Map.of(QUICK, withRecord(0)));
+        pass(Duration.ofMillis(310));
+
+        assertThat(response().orElseThrow().responses())
+                .extracting(topic -> topic.topic())
+                .containsExactly(QUICK);
+    }
+
+    @Test
+    void aHealthyOwnersPartitionIsNeverRefusedBecauseAnotherWasQuicker() {
+        for (long offset = 0; offset < 3; offset++) {
+            fetch(Map.of(QUICK, offset, SLOW, offset));
+            answer(0, Map.of(QUICK, inLife(1, withRecord(offset))));
+            pass(Duration.ofMillis(100));
+            answer(1, Map.of(SLOW, inLife(1, withRecord(offset))));
+
+            assertThat(answerAbout(SLOW).records().sizeInBytes()).isPositive();
+        }
+    }
+
+    /** Sarama does so for 2 s. */
+    @Test
+    void aSlowOwnerIsReadByAReaderThatStopsAskingForARefusedPartition() {
+        version = 4;
+        fetch(Map.of(QUICK, 0L, SLOW, 0L));
+        answer(0, Map.of(QUICK, withRecord(0)));
+        pass(Duration.ofMillis(400));
+        assertThat(answerAbout(SLOW).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+        fetch(Map.of(QUICK, 1L));
+        answer(1, Map.of(SLOW, inLife(1, withRecord(0))));
+        answer(0, Map.of(QUICK, withRecord(1)));
+        assertThat(response()).isPresent();
+
+        fetch(Map.of(QUICK, 2L, SLOW, 0L));
+        if (polls.isOpen(0)) {
+            answer(0, Map.of(QUICK, withRecord(2)));
+        }
+        pass(Duration.ofMillis(400));
+        answer(1, Map.of(SLOW, inLife(1, withRecord(0))));
+        pass(Duration.ofMillis(400));
+
+        assertThat(answerAbout(SLOW).records().sizeInBytes()).isPositive();
+    }
+
+    @Test
+    void aPartitionThatIsChangingHandsIsWaitedFor() {
+        fetch(Map.of(QUICK, 0L, SLOW, 0L));
+        answer(1, Map.of(SLOW, withError(Errors.NOT_LEADER_OR_FOLLOWER)));
+        answer(0, Map.of(QUICK, withRecord(0)));
+        pass(Duration.ofMillis(100));
+        while (polls.isOpen(1)) {
+            answer(1, Map.of(SLOW, atEnd(0)));
+        }
+
+        assertThat(answerAbout(SLOW).highWatermark()).isZero();
     }
 
     /** The quiet owner holds its polls unless it is hurried, and answers checks at once. Returns whether it was asked. */
@@ -334,7 +441,10 @@ class FetchRouterTest implements Clock {
     private void leaveBehind(PartitionData late) {
         fetch(Map.of(QUICK, 0L, SLOW, 0L));
         answer(0, Map.of(QUICK, withRecord(0)));
-        assertThat(response()).isPresent();
+        if (response().isEmpty()) {
+            pass(Duration.ofMillis(310));
+            assertThat(response()).isPresent();
+        }
         answer(1, Map.of(SLOW, late));
     }
 
@@ -367,14 +477,14 @@ class FetchRouterTest implements Clock {
                 .setMinBytes(1)
                 .setMaxBytes(maxBytes)
                 .setMaxWaitMs(maxWaitMillis)
-                .setSessionEpoch(sessionEpoch);
+                .setSessionId(sessionId).setSessionEpoch(sessionEpoch);
         offsets.forEach((topic, offset) -> request.topics()
                 .add(new FetchTopic()
                         .setTopic(topic)
                         .setPartitions(List.of(
                                 new FetchPartition().setFetchOffset(offset).setPartitionMaxBytes(1000)))));
         nanos++;
-        reader.send(request, VERSION);
+        reader.send(request, version);
         pass(Duration.ZERO);
     }
 
@@ -392,7 +502,12 @@ class FetchRouterTest implements Clock {
     }
 
     private Optional<FetchResponseData> response() {
-        return reader.receive(new FetchResponseData(), VERSION);
+        Optional<FetchResponseData> response = reader.receive(new FetchResponseData(), version);
+        if (keepsSession && response.isPresent()) {
+            sessionId = response.get().sessionId();
+            sessionEpoch++;
+        }
+        return response;
     }
 
     private PartitionData answerAbout(String name) {

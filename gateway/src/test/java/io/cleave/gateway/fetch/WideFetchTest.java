@@ -78,7 +78,7 @@ class WideFetchTest implements Clock {
             assertThat(response.sessionId()).isZero();
             assertThat(response.responses().get(0).partitions())
                     .hasSize(100)
-                    .allMatch(partition -> partition.errorCode() == 0 && partition.highWatermark() == -1);
+                    .allMatch(partition -> partition.errorCode() == Errors.UNKNOWN_LEADER_EPOCH.code());
         }
 
         assertThat(asked).hasSize(100);
@@ -159,8 +159,11 @@ class WideFetchTest implements Clock {
         }
 
         Optional<FetchResponseData> response() {
-            nanos += Duration.ofSeconds(2).toNanos();
-            router.poll();
+            // The second wait is for the ends that the owners haven't given.
+            for (long millis : List.of(2000L, 310L)) {
+                nanos += Duration.ofMillis(millis).toNanos();
+                router.poll();
+            }
             return end.receive(new FetchResponseData(), VERSION);
         }
     }

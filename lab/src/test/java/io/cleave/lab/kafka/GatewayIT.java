@@ -244,8 +244,9 @@ class GatewayIT {
                             .get(0)
                             .partitions()
                             .get(0);
-                    // Without an answer from the owner in time, the gateway names no end at all.
-                    assertThat(read.highWatermark()).isIn((long) end, -1L);
+                    // Without an answer from the owner in time, the gateway has the reader ask again.
+                    boolean isRefused = read.errorCode() == Errors.NOT_LEADER_OR_FOLLOWER.code();
+                    assertThat(read.highWatermark()).isEqualTo(isRefused ? -1 : end);
                 }
             }
         }

@@ -121,6 +121,11 @@ public final class Client {
         return isLibrdkafka();
     }
 
+    /** kafkajs also rejoins its group then. It fetches over a connection of its own, which shows nothing but the version. */
+    public boolean mayDropAResponseForOnePartitionsError() {
+        return request == ApiKeys.FETCH && shown.software == Software.UNNAMED && version >= 7 && version <= 11;
+    }
+
     /** kafka-python 2.0 throws from its poll if a partition's answer has a batch but no record. Sarama, with this version too, ignores it. */
     public boolean failsAtBatchWithoutRecords() {
         return request == ApiKeys.FETCH && version == 4 && !recoversFromRefusals() && !isLibrdkafka();

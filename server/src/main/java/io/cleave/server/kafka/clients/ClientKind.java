@@ -69,9 +69,10 @@ public final class ClientKind {
                 || (request == ApiKeys.FIND_COORDINATOR && version == 2)) {
             asksInVersionsForOneBroker = true;
         }
-        // Sarama asks in version 1 or 4 if it is set to Kafka 0.11. So do others, which count their requests from 1.
-        boolean opensLikeSarama = (version == 1 || version == 4) && !hasAsked && correlationId == 0;
-        if ((request == ApiKeys.METADATA && (opensLikeSarama || (version >= 5 && version <= 11)))
+        // Sarama asks in version 1 too if it is set to Kafka 0.11. So does kafka-python, but that counts its requests
+        // from 1.
+        boolean opensLikeSarama = version == 1 && !hasAsked && correlationId == 0;
+        if ((request == ApiKeys.METADATA && (opensLikeSarama || (version >= 4 && version <= 11)))
                 || (request == ApiKeys.FIND_COORDINATOR && version >= 1 && version <= 3)) {
             asksAsSomeSarama = true;
         }

@@ -11,8 +11,7 @@ class ClientTest {
     @ParameterizedTest
     @CsvSource({
         "Sarama 1.22 set to Kafka 0.11, METADATA, 1, 0, true",
-        "a later Sarama set to 0.11, METADATA, 4, 0, true",
-        "another client of that age, METADATA, 4, 1, false",
+        "a later Sarama set to 0.11, METADATA, 4, 9, true",
         "Sarama set to 1.0, METADATA, 5, 9, true",
         "kafkajs, METADATA, 6, 9, true",
         "a later Sarama set to 2.1, METADATA, 7, 9, true",
