@@ -90,10 +90,11 @@ final class DirectoryMapper {
                     .setGroup(passed.group())
                     .setMember(passed.member());
         } else if (directory instanceof Directory.WillYouRoute question) {
-            proto.getWillYouRouteBuilder()
-                    .setId(question.id())
-                    .setClient(question.client())
-                    .setMustReachPlusOne(question.mustReach() + 1);
+            proto.setWillYouRoute(RoutingMapper.toProto(question));
+        } else if (directory instanceof Directory.AskRefusals question) {
+            proto.setAskRefusals(RoutingMapper.toProto(question));
+        } else if (directory instanceof Directory.Refusals answer) {
+            proto.setRefusals(RoutingMapper.toProto(answer));
         } else if (directory instanceof Directory.RoutingAnswer answer) {
             proto.getRoutingAnswerBuilder().setId(answer.id()).setRoutes(answer.routes());
         } else if (directory instanceof Directory.PassedFetch passed) {
@@ -171,11 +172,9 @@ final class DirectoryMapper {
                         proto.getPassedHeartbeat().getGroup(),
                         proto.getPassedHeartbeat().getMember(),
                         proto.getPassedHeartbeat().getGeneration());
-            case WILL_YOU_ROUTE ->
-                new Directory.WillYouRoute(
-                        proto.getWillYouRoute().getId(),
-                        proto.getWillYouRoute().getClient(),
-                        proto.getWillYouRoute().getMustReachPlusOne() - 1);
+            case WILL_YOU_ROUTE -> RoutingMapper.fromProto(proto.getWillYouRoute());
+            case ASK_REFUSALS -> RoutingMapper.fromProto(proto.getAskRefusals());
+            case REFUSALS -> RoutingMapper.fromProto(proto.getRefusals());
             case ROUTING_ANSWER ->
                 new Directory.RoutingAnswer(
                         proto.getRoutingAnswer().getId(),

@@ -63,6 +63,19 @@ public sealed interface Directory extends Message {
 
     record RoutingAnswer(long id, boolean routes) implements Directory {}
 
+    /**
+     * Asks the former owner of some ranges whether batches without sequence numbers are still on their way back to a client.
+     *
+     * @param client a hash of its host and its id
+     */
+    record AskRefusals(long id, long client, List<HashRange> ranges) implements Directory {}
+
+    /**
+     * @param recent the ranges in which it has only just refused one
+     * @param isBehind it has yet to answer some of the client's appends, which may be for any of the ranges
+     */
+    record Refusals(long id, List<HashRange> recent, boolean isBehind) implements Directory {}
+
     /** A client's question for a group's offsets, from the node that the group has left. */
     record PassedFetch(long id, String group, boolean all, List<OffsetKey> keys, boolean requiresStable)
             implements Directory {}

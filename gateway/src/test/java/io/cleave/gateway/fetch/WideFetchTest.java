@@ -1,4 +1,5 @@
 package io.cleave.gateway.fetch;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -73,12 +74,13 @@ class WideFetchTest implements Clock {
         Set<Integer> asked = new HashSet<>();
 
         for (int i = 0; i < 1000 && asked.size() < 100; i++) {
-            asked.addAll(reader.fetch(partitions(0, 100).setSessionEpoch(0)));
+            Set<Integer> followed = reader.fetch(partitions(0, 100).setSessionEpoch(0));
+            asked.addAll(followed);
             FetchResponseData response = reader.response().orElseThrow();
             assertThat(response.sessionId()).isZero();
             assertThat(response.responses().get(0).partitions())
                     .hasSize(100)
-                    .allMatch(partition -> partition.errorCode() == Errors.UNKNOWN_LEADER_EPOCH.code());
+                    .allMatch(partition -> Errors.forCode(partition.errorCode()) == (followed.contains(partition.partitionIndex()) ? Errors.NONE : Errors.UNKNOWN_LEADER_EPOCH));
         }
 
         assertThat(asked).hasSize(100);
@@ -151,19 +153,20 @@ class WideFetchTest implements Clock {
             for (int node = 0; node < 2; node++) {
                 if (polls.isOpen(node)) {
                     HeldPolls.Poll poll = polls.take(node);
-                    FetchMessages.forEachAsked(poll.request(), (partition, place) -> asked.add(partition.index()));
-                    poll.reply().answered(new FetchResponseData());
+                    FetchResponseData ends = new FetchResponseData();
+                    FetchMessages.forEachAsked(poll.request(), (partition, place) -> {
+                        asked.add(partition.index());
+                        FetchMessages.add(ends, partition, new PartitionData().setPartitionIndex(partition.index()));
+                    });
+                    poll.reply().answered(ends);
                 }
             }
             return asked;
         }
 
         Optional<FetchResponseData> response() {
-            // The second wait is for the ends that the owners haven't given.
-            for (long millis : List.of(2000L, 310L)) {
-                nanos += Duration.ofMillis(millis).toNanos();
-                router.poll();
-            }
+            nanos += Duration.ofSeconds(2).toNanos();
+            router.poll();
             return end.receive(new FetchResponseData(), VERSION);
         }
     }

@@ -1,4 +1,5 @@
 package io.cleave.server.kafka;
+import io.cleave.server.kafka.moves.NewLeaders;
 
 import io.cleave.common.SystemClock;
 import io.cleave.core.group.GroupBroker;
@@ -126,6 +127,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     private final Function<Executor, GroupApis> groupApis;
     private final Optional<NodeAuthenticator> authenticator;
     private final HomeNodes homes;
+    private final NewLeaders newLeaders;
     private final KafkaPort port;
 
     public KafkaFront(
@@ -196,6 +198,9 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                         .findFirst()
                         .map(provider -> provider.create(self.kafka(), keys, limits.halved(), pauses)));
         context.peers().on(Directory.class, homes::receive);
+        newLeaders = new NewLeaders(context.peers(), tables);
+        context.peers().on(Directory.class, newLeaders::receive);
+        context.tables().onChange(newLeaders::tableChanged);
         port = new KafkaPort(
                 limits,
                 budgets,
@@ -285,6 +290,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         private final TopicTurns turns = new TopicTurns();
         private final OwnerlessTopics ownerless = new OwnerlessTopics();
         private boolean justFetched;
+        private Optional<Runnable> forgetProducer = Optional.empty();
 
         @Override
         public void handle(KafkaRequest request) {
@@ -306,6 +312,11 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
             Runnable work = firstTable.before(handlerOf(request), request, thread);
             if (request.api() == Api.PRODUCE || request.api() == Api.API_VERSIONS) {
                 work.run();
+                if (forgetProducer.isEmpty() && request.client().mayOvertakeItsBatches()) {
+                    forgetProducer = Optional.of(newLeaders.connected(request));
+                }
+            } else if (request.api() == Api.METADATA && request.client().mayOvertakeItsBatches()) {
+                request.after(newLeaders.findFor(request), thread, work);
             } else if (request.api() == Api.METADATA || request.api() == Api.FIND_COORDINATOR) {
                 request.after(homes.findFor(request), thread, work);
             } else if (request.api() == Api.END_TXN) {
@@ -368,6 +379,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         @Override
         public void end() {
             sender.end();
+            forgetProducer.ifPresent(Runnable::run);
             thread.execute(fetcher::end);
         }
     }

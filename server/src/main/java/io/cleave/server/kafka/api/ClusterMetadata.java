@@ -1,4 +1,6 @@
 package io.cleave.server.kafka.api;
+import io.cleave.server.kafka.wire.ShownLeaders;
+import io.cleave.core.ring.HashRange;
 
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.Route;
@@ -34,6 +36,7 @@ public final class ClusterMetadata {
     private final NodeInfo self;
     private final Table table;
     private final Optional<NodeInfo> home;
+    private final List<HashRange> withheld;
 
     /** Shared by all the one-partition topics of a route, which saves most of a long list's memory. */
     private final Map<Route, List<MetadataResponsePartition>> partitions = new HashMap<>();
@@ -41,12 +44,12 @@ public final class ClusterMetadata {
     private final Map<Integer, ReplicaSet> replicaSets = new HashMap<>();
 
     public ClusterMetadata(NodeInfo self, Table table) {
-        this(self, table, Optional.empty());
+        this(self, table, ShownLeaders.OWNERS);
     }
 
-    /** @param home is shown as the leader of every partition, even of one that has no owner just now */
-    ClusterMetadata(NodeInfo self, Table table, Optional<NodeInfo> home) {
-        this.home = home;
+    ClusterMetadata(NodeInfo self, Table table, ShownLeaders leaders) {
+        home = leaders.home();
+        withheld = leaders.withheld();
         this.self = self;
         this.table = table;
     }
@@ -173,7 +176,7 @@ public final class ClusterMetadata {
 
     private MetadataResponsePartition atOwner(Route route) {
         Member owner = table.member(route.node());
-        if (owner == null || !owner.live()) {
+        if (owner == null || !owner.live() || isWithheld(route)) {
             return leaderless((int) route.epoch());
         }
         ReplicaSet replicas = replicaSets.computeIfAbsent(owner.id(), absent -> ReplicaSet.ledBy(owner, table));
@@ -183,6 +186,10 @@ public final class ClusterMetadata {
                 .setReplicaNodes(replicas.all())
                 .setIsrNodes(replicas.live())
                 .setOfflineReplicas(replicas.offline());
+    }
+
+    private boolean isWithheld(Route route) {
+        return !withheld.isEmpty() && withheld.stream().anyMatch(route.range()::overlaps);
     }
 
     /** Without a leader its clients go on asking, and so learn its id or have it created. A gateway knows it by its replica. */

@@ -1,4 +1,5 @@
 package io.cleave.server.kafka.api;
+import io.cleave.server.kafka.wire.ShownLeaders;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
@@ -61,7 +62,7 @@ public final class MetadataApi {
             Scope scope,
             boolean mayBeLate,
             boolean listsEvicted,
-            Optional<NodeInfo> home) {}
+            ShownLeaders leaders) {}
 
     private record Findings(List<ClusterMetadata.Entry> entries, SharedResponse response) {}
 
@@ -123,7 +124,7 @@ public final class MetadataApi {
                 request.access().scope(),
                 lateRequests.mayBeLate(request),
                 request.client().needsEvictedNodesListed(),
-                request.home());
+                request.leaders());
         request.memory().deferParsing();
         var place = wideRequests.join(
                 question,
@@ -158,7 +159,7 @@ public final class MetadataApi {
         }
         return find(request, topicsOf(request, asked), asked.allowAutoTopicCreation(), lateRequests, thread)
                 .thenApply(entries -> Optional.of(new Findings(
-                        entries, new SharedResponse(() -> describe(entries, listsEvicted, request.home())))));
+                        entries, new SharedResponse(() -> describe(entries, listsEvicted, request.leaders())))));
     }
 
     private void handleAlone(
@@ -331,8 +332,8 @@ public final class MetadataApi {
     }
 
     private MetadataResponseData describe(
-            List<ClusterMetadata.Entry> topics, boolean listsEvicted, Optional<NodeInfo> home) {
-        ClusterMetadata cluster = new ClusterMetadata(self, tables.get(), home);
+            List<ClusterMetadata.Entry> topics, boolean listsEvicted, ShownLeaders leaders) {
+        ClusterMetadata cluster = new ClusterMetadata(self, tables.get(), leaders);
         MetadataResponseData response = cluster.describe(topics);
         if (listsEvicted) {
             cluster.standInForEvictedNodes(response);
@@ -342,7 +343,7 @@ public final class MetadataApi {
 
     private void answer(KafkaRequest request, List<ClusterMetadata.Entry> topics) {
         MetadataResponseData response =
-                describe(topics, !topics.isEmpty() && request.client().needsEvictedNodesListed(), request.home());
+                describe(topics, !topics.isEmpty() && request.client().needsEvictedNodesListed(), request.leaders());
         request.client().leaderChanges().ifPresent(changes -> changes.withholdNewLeaders(response, System.nanoTime()));
         if (request.tags().ringVersion().isPresent() && !ringUpdates.attach(request, response)) {
             refreshTable.run();

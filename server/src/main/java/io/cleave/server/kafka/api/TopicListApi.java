@@ -1,4 +1,5 @@
 package io.cleave.server.kafka.api;
+import io.cleave.server.kafka.wire.ShownLeaders;
 
 import io.cleave.common.ListTags;
 import io.cleave.core.listing.ListPage;
@@ -223,7 +224,7 @@ public final class TopicListApi {
         private @Nullable KafkaRequest blocked;
 
         private @Nullable SharedResponse response;
-        private Optional<NodeInfo> homeInResponse = Optional.empty();
+        private ShownLeaders leadersInResponse = ShownLeaders.OWNERS;
 
         Handout(ListQuery query, Queue<KafkaRequest> askers, ListPage page) {
             this.query = query;
@@ -231,10 +232,10 @@ public final class TopicListApi {
             this.page = page;
         }
 
-        private SharedResponse responseWith(Optional<NodeInfo> home) {
-            if (response == null || !home.equals(homeInResponse)) {
-                homeInResponse = home;
-                response = new SharedResponse(() -> new ClusterMetadata(self, table, home)
+        private SharedResponse responseWith(ShownLeaders leaders) {
+            if (response == null || !leaders.equals(leadersInResponse)) {
+                leadersInResponse = leaders;
+                response = new SharedResponse(() -> new ClusterMetadata(self, table, leaders)
                         .describe(page.topics().stream()
                                 .map(ClusterMetadata.Entry::of)
                                 .toList()));
@@ -267,7 +268,7 @@ public final class TopicListApi {
         private void answer(KafkaRequest asker) {
             if (asker.equals(blocked)) {
                 blocked = null;
-                asker.guarded(() -> asker.answer(responseWith(asker.home())));
+                asker.guarded(() -> asker.answer(responseWith(asker.leaders())));
                 // By way of the connection's thread, which has charged the budget for the answer by then.
                 asker.onIoThread(() -> thread.execute(this::next));
             }

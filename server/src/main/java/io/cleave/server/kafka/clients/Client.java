@@ -104,9 +104,22 @@ public final class Client {
 
     /** On the I/O thread, for a batch without sequence numbers. */
     public void notePlainBatch(long ringVersion) {
-        if (shown.leaderChanges.isEmpty() && (isLibrdkafka() || shown.software == Software.UNKNOWN)) {
+        if (shown.leaderChanges.isEmpty() && mayOvertakeItsBatches()) {
             shown.leaderChanges = Optional.of(new LeaderChanges(ringVersion));
         }
+    }
+
+    /**
+     * Without idempotence it puts refused batches back in their order, but sends to a new leader as soon as it hears of one. It may ask
+     * for metadata over a connection that has carried no records.
+     */
+    public boolean mayOvertakeItsBatches() {
+        return shown.software == Software.UNKNOWN || (isLibrdkafka() && (shown.producer || shown.onlyAdministers));
+    }
+
+    /** Empty unless it has {@link #leaderChanges}. */
+    public Optional<RefusedBatches> refusedBatches() {
+        return shown.leaderChanges.map(present -> shown.refusedBatches);
     }
 
     /** Empty unless it may send to a new leader ahead of batches that the former one has yet to refuse. */

@@ -35,6 +35,7 @@ public final class ClientKind {
     volatile short offsetFetchVersion = -1;
     volatile boolean producer;
     volatile Optional<LeaderChanges> leaderChanges = Optional.empty();
+    final RefusedBatches refusedBatches = new RefusedBatches();
     volatile boolean onlyAdministers = true;
     volatile boolean endFollowsAnAddition;
     volatile OptionalLong reconnectedAtNanos = OptionalLong.empty();

@@ -1,4 +1,5 @@
 package io.cleave.server.kafka.home;
+import io.cleave.server.kafka.wire.ShownLeaders;
 
 import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
@@ -110,7 +111,7 @@ public final class HomeNodes implements AutoCloseable {
             // Every client then asks another node.
             return CompletableFuture.failedFuture(new IllegalStateException(UNFIT));
         }
-        return homeFor(request).thenAccept(home -> home.ifPresent(request::setHome));
+        return homeFor(request).thenAccept(home -> request.show(new ShownLeaders(home, List.of())));
     }
 
     @Override

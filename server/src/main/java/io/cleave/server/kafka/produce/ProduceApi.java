@@ -1,4 +1,5 @@
 package io.cleave.server.kafka.produce;
+import io.cleave.server.kafka.wire.Backlog;
 
 import io.cleave.common.RelayTags;
 import io.cleave.core.access.Permission;
@@ -409,6 +410,7 @@ public final class ProduceApi {
         }
 
         private void hintAtLeader(int place, long hash) {
+            new Backlog(request).noteRefusal(hash);
             if (request.version() >= 10 && request.client().leaderChanges().isEmpty()) {
                 destinations
                         .leaderElsewhere(hash)

@@ -190,6 +190,11 @@ public final class Connection extends ChannelInboundHandlerAdapter {
                 && nanos() - outbox.progressAtNanos() >= time.toNanos();
     }
 
+    /** False while it isn't being read, since older ones may then lie in the socket. */
+    boolean hasAnsweredAppendsUpTo(long nanos) {
+        return inbox.hasRoom() && !open.hasAppendFrom(nanos);
+    }
+
     Principal principal() {
         return principal;
     }

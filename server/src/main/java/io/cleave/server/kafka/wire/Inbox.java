@@ -168,7 +168,7 @@ final class Inbox {
         }
     }
 
-    private boolean hasRoom() {
+    boolean hasRoom() {
         return holds == 0
                 && throttled == null
                 && !awaitingBudget

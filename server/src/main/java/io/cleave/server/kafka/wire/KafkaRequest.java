@@ -35,7 +35,7 @@ public final class KafkaRequest {
     private ByteBuffer frame;
     private final RingTags tags = new RingTags();
     private final Lateness lateness;
-    private @Nullable NodeInfo home;
+    private ShownLeaders leaders = ShownLeaders.OWNERS;
     private @Nullable Origin origin;
 
     KafkaRequest(
@@ -74,12 +74,16 @@ public final class KafkaRequest {
 
     /** The node that its answer is to name as every leader or coordinator, if its client is shown only one. */
     public Optional<NodeInfo> home() {
-        return Optional.ofNullable(home);
+        return leaders.home();
+    }
+
+    public ShownLeaders leaders() {
+        return leaders;
     }
 
     /** Before it goes to its handler. */
-    public void setHome(NodeInfo node) {
-        home = node;
+    public void show(ShownLeaders shown) {
+        leaders = shown;
     }
 
     public RequestAccess access() {

@@ -160,6 +160,11 @@ final class OpenRequests {
         return oldest != null && !oldest.query && oldest.response == null && oldest.admittedAtNanos - beforeNanos < 0;
     }
 
+    /** Whether the response to an append from that time or before has yet to leave. */
+    boolean hasAppendFrom(long nanos) {
+        return started.stream().anyMatch(slot -> !slot.query && slot.admittedAtNanos - nanos <= 0);
+    }
+
     List<Slot> unansweredAppends() {
         return started.stream()
                 .filter(slot -> !slot.query && slot.response == null)

@@ -28,17 +28,6 @@ class LeaderChangesTest {
         assertThat(leadersOfEpochs(12, 11)).containsExactly(LEADER, LEADER);
     }
 
-    /** The node that is asked can't know that the former owner has stalled with a batch. */
-    @Test
-    void noLeaderIsNamedWhileAFormerOwnerStillHasABatchToRefuse() {
-        leadersOfEpochs(11);
-        nanos += LeaderChanges.TIME_FOR_REFUSALS.toNanos();
-        List<Integer> leaders = leadersOfEpochs(11);
-
-        KnownBug.stillShows(
-                "plain-producers-reorder-in-moves", () -> assertThat(leaders).containsExactly(NONE));
-    }
-
     private List<Integer> leadersOfEpochs(int... epochs) {
         List<MetadataResponsePartition> partitions = Arrays.stream(epochs)
                 .mapToObj(epoch ->
