@@ -46,7 +46,7 @@ final class MetadataRouter {
 
     /** @param wasPaused whether this process has been paused since the request came */
     void handle(KafkaRequest request, BooleanSupplier wasPaused) {
-        if (request.client().asksOnlyListedBrokers()) {
+        if (upstream.tier.listsOthersFor(request)) {
             upstream.tier.afterRefreshing(
                     () -> request.on(upstream::onQueryThread, () -> askUnlessEnded(request, wasPaused)));
         } else {
@@ -114,7 +114,10 @@ final class MetadataRouter {
             forwarder.preferAnotherNode();
         }
         if (!ownerless.withhold(request, lacksPartitions, () -> ask(request, wasPaused))) {
-            request.answer(upstream.tier.brokerFor(request).metadata(response));
+            boolean hasTopics = !errors.isEmpty();
+            SingleBroker broker =
+                    hasTopics ? upstream.tier.brokerAmongOthersFor(request) : upstream.tier.brokerFor(request);
+            request.answer(broker.metadata(response));
         }
     }
 }

@@ -111,12 +111,12 @@ final class Upstream implements ClientListener {
         appends = appendEngine.start(router);
         transactionalAppends = appendEngine.start(router);
         deletions = queryEngine.start(transport -> new Deletions(queryEngine, SystemClock.INSTANCE));
-        tier = new Tier(options.advertised(), newForwarder());
+        tier = new Tier(options.advertised(), newForwarder(), token != null);
         lists = new TopicLists(newForwarder(), tier::brokerFor, responses, this::onQueryThread, shared.listThread());
         appendEngine.stepSoon();
         queryEngine.stepSoon();
         shared.queryThread().schedule(this::warnIfNoRing, CONTACT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-        if (!shared.isInNode()) {
+        if (!shared.isInNode() && token != null) {
             announceUntilClosed();
         }
     }

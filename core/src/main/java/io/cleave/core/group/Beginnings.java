@@ -1,6 +1,7 @@
 package io.cleave.core.group;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -11,7 +12,7 @@ import java.util.function.Predicate;
  * <p>Sarama asks for both ends of a partition whichever it wants, and other readers may share its connection, so a fetch from the end
  * proves nothing by itself. It counts at once only if the two ends were the same. Otherwise it counts once the member has shown that
  * its session outlived the time for its own first fetch, and only if nothing has hinted at a second reader or at an earlier beginning.
- * In any doubt there is no starting point, which leaves the choice to the client. A later fetch from before an end withdraws them.
+ * In any doubt there is no starting point, and the group only keeps the {@link ToldEnds}. A later fetch from before an end withdraws them.
  */
 public final class Beginnings {
     /** A member that wants a partition's start has fetched from there long before. */
@@ -30,6 +31,12 @@ public final class Beginnings {
         boolean isStored;
         boolean isFetchedFromEnd;
         long fetchedAtNanos;
+        boolean wantsEnd;
+        boolean isEndStored;
+
+        boolean isCertain() {
+            return wantsEnd || (end != UNTOLD && start == end);
+        }
     }
 
     private final Map<OffsetKey, Partition> open = new TreeMap<>();
@@ -37,11 +44,20 @@ public final class Beginnings {
     /** A client has one rule for all its partitions. */
     private boolean mayBeginAtStarts;
 
-    /** For the connection's next session. */
+    /** For the connection's next session, which must still store the points that are certain. */
     public Beginnings next() {
         Beginnings next = new Beginnings();
         next.mayBeginAtStarts = mayBeginAtStarts;
+        open.forEach((key, partition) -> {
+            if (partition.isCertain()) {
+                next.open.put(key, partition);
+            }
+        });
         return next;
+    }
+
+    public void clear() {
+        open.clear();
     }
 
     public boolean isEmpty() {
@@ -53,7 +69,7 @@ public final class Beginnings {
     }
 
     public void toldNoOffset(OffsetKey key) {
-        open.put(key, new Partition());
+        open.merge(key, new Partition(), (earlier, fresh) -> earlier.isCertain() ? earlier : fresh);
     }
 
     public void toldOffset(OffsetKey key) {
@@ -94,45 +110,63 @@ public final class Beginnings {
         }
     }
 
-    /** The starting points of a client that asks for an end only in order to begin there. */
-    public Map<OffsetKey, Long> endsTold() {
-        return due(partition -> true);
+    /** For a client that asks for an end only in order to begin there. */
+    public void beginsAtEndTold(OffsetKey key) {
+        Partition partition = open.get(key);
+        if (partition != null && partition.end != UNTOLD) {
+            partition.wantsEnd = true;
+        }
     }
 
-    /** What is to be stored without further word from the member: the points of empty partitions, and withdrawals. */
-    public Map<OffsetKey, Long> dueAtOnce() {
-        return due(partition -> false);
+    /** What is to be stored before the client is told these partitions' ends. */
+    public Map<OffsetKey, CommittedOffset> dueBeforeTelling(Collection<OffsetKey> keys) {
+        return due(keys, partition -> false);
+    }
+
+    /** What is to be stored without further word from the member: the points that are certain, the ends told, and withdrawals. */
+    public Map<OffsetKey, CommittedOffset> dueAtOnce() {
+        return dueBeforeTelling(open.keySet());
     }
 
     /** All that is to be stored, given that the member's session is still running now. */
-    public Map<OffsetKey, Long> dueInSessionAt(long nowNanos) {
-        return due(partition -> partition.isFetchedFromEnd
-                && nowNanos - partition.fetchedAtNanos >= TIME_FOR_FIRST_FETCH.toNanos()
-                && !partition.hasOtherReader
-                && !mayBeginAtStarts);
+    public Map<OffsetKey, CommittedOffset> dueInSessionAt(long nowNanos) {
+        return due(
+                open.keySet(),
+                partition -> partition.isFetchedFromEnd
+                        && nowNanos - partition.fetchedAtNanos >= TIME_FOR_FIRST_FETCH.toNanos()
+                        && !partition.hasOtherReader
+                        && !mayBeginAtStarts);
     }
 
-    public void stored(OffsetKey key, long point) {
+    public void stored(OffsetKey key, CommittedOffset point) {
         Partition partition = open.get(key);
-        if (partition != null && point != WITHDRAWN && partition.start != UNTOLD && partition.start != partition.end) {
+        if (partition != null && !point.isStartingPoint()) {
+            partition.isEndStored = true;
+        } else if (partition != null && point.offset() != WITHDRAWN && !partition.isCertain()) {
             partition.isStored = true;
         } else {
             open.remove(key);
         }
     }
 
-    private Map<OffsetKey, Long> due(Predicate<Partition> beganAtEnd) {
-        Map<OffsetKey, Long> points = new TreeMap<>();
-        open.forEach((key, partition) -> {
-            if (partition.end != UNTOLD && partition.start == partition.end) {
-                points.put(key, partition.end);
-            } else if (partition.mayBeStored && mayBeginAtStarts) {
-                points.put(key, WITHDRAWN);
-            } else if (partition.end != UNTOLD && !partition.isStored && beganAtEnd.test(partition)) {
-                partition.mayBeStored = true;
-                points.put(key, partition.end);
+    private Map<OffsetKey, CommittedOffset> due(Collection<OffsetKey> keys, Predicate<Partition> beganAtEnd) {
+        Map<OffsetKey, CommittedOffset> points = new TreeMap<>();
+        for (OffsetKey key : keys) {
+            Partition partition = open.get(key);
+            if (partition == null || partition.end == UNTOLD) {
+                continue;
             }
-        });
+            if (partition.isCertain()) {
+                points.put(key, CommittedOffset.startingPoint(partition.end));
+            } else if (partition.mayBeStored && mayBeginAtStarts) {
+                points.put(key, CommittedOffset.startingPoint(WITHDRAWN));
+            } else if (!partition.isStored && beganAtEnd.test(partition)) {
+                partition.mayBeStored = true;
+                points.put(key, CommittedOffset.startingPoint(partition.end));
+            } else if (partition.start != UNTOLD && !partition.isEndStored && !partition.isStored) {
+                points.put(key, new ToldEnds(partition.end, partition.end, 0).asOffset());
+            }
+        }
         return points;
     }
 }

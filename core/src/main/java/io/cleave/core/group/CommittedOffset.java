@@ -20,12 +20,21 @@ public record CommittedOffset(long offset, int leaderEpoch, String metadata, lon
     /** The same for the start of a topic that was made anew under a reading member. It stays when the group has emptied. */
     private static final String START_OF_NEW_LIFE = "cleave:new-life";
 
+    public static CommittedOffset startingPoint(long offset) {
+        return new CommittedOffset(offset, -1, STARTING_POINT);
+    }
+
     public CommittedOffset(long offset, int leaderEpoch, String metadata) {
         this(offset, leaderEpoch, metadata.isEmpty() ? "" : metadata, ANY_LIFE);
     }
 
     boolean isStartingPoint() {
         return metadata.equals(STARTING_POINT);
+    }
+
+    /** A gateway has stored it, to say where a member began or may have begun. */
+    boolean isInferred() {
+        return isStartingPoint() || ToldEnds.in(this).isPresent();
     }
 
     boolean isStartOfNewLife() {

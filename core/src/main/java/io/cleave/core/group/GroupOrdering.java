@@ -91,6 +91,10 @@ final class GroupOrdering {
             return false;
         }
         serve.run();
+        if (isMember && group.member(memberId) == null) {
+            // It has been sent back to where its group began.
+            return true;
+        }
         if (mayMeanOldLife) {
             commit.offsets().keySet().forEach(this::keepStartOfNewLife);
         } else if (!isMember) {
@@ -209,7 +213,9 @@ final class GroupOrdering {
 
     private Effect effectOf(OffsetKey key, CommittedOffset wanted) {
         CommittedOffset stored = storedInLifeOf(key, wanted);
-        if (stored == null || stored.offset() < wanted.offset()) {
+        if (stored == null
+                || stored.offset() < wanted.offset()
+                || ToldEnds.in(wanted).isPresent()) {
             return Effect.OVERWRITES;
         }
         return stored.offset() == wanted.offset() && stored.metadata().equals(wanted.metadata())

@@ -124,7 +124,15 @@ public sealed interface GroupRequest<R> {
         }
     }
 
-    record Leave(String groupId, List<Sender> members) implements GroupRequest<Left> {
+    /** @param isAfterAFault the member may well be leaving only in order to start again */
+    record Leave(String groupId, List<Sender> members, boolean isAfterAFault) implements GroupRequest<Left> {
+        /** How a gateway says so, as the member's reason. */
+        public static final String AFTER_A_FAULT = "cleave:after-a-fault";
+
+        public Leave(String groupId, List<Sender> members) {
+            this(groupId, members, false);
+        }
+
         @Override
         public Left failure(GroupError error) {
             return new Left(error, List.of());
@@ -133,7 +141,7 @@ public sealed interface GroupRequest<R> {
         @Override
         public void serve(GroupCoordinator coordinator, Consumer<Left> answer) {
             List<GroupError> errors = coordinator.membership.leave(members);
-            if (errors.contains(GroupError.NONE)) {
+            if (errors.contains(GroupError.NONE) && !isAfterAFault) {
                 coordinator.offsets.dropStartingPointsIfUnused();
             }
             answer.accept(new Left(GroupError.NONE, errors));

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -50,13 +51,19 @@ final class Offsets {
         if (error != GroupError.NONE) {
             return error;
         }
+        List<PutOffset> firstEnds = firstEndsSkippedBy(sender, offsets);
+        if (!firstEnds.isEmpty()) {
+            return sendBack(sender, firstEnds);
+        }
         List<GroupChange> changes = new ArrayList<>();
         long moreBytes = 0;
         boolean addsKeys = false;
         boolean lengthensMetadata = false;
         for (var each : offsets.entrySet()) {
-            PutOffset change =
-                    new PutOffset(each.getKey(), each.getValue(), group.age().minutes());
+            PutOffset change = new PutOffset(
+                    each.getKey(),
+                    withEarlierEnds(sender, each.getKey(), each.getValue()),
+                    group.age().minutes());
             PutOffset earlier = group.offsets().get(each.getKey());
             if (each.getValue().isStartingPoint() && each.getValue().offset() == Beginnings.WITHDRAWN) {
                 if (earlier != null && earlier.committed().isStartingPoint()) {
@@ -64,7 +71,7 @@ final class Offsets {
                 }
                 continue;
             }
-            if (each.getValue().isStartingPoint() && isPositionInSameLife(earlier, each.getValue())) {
+            if (each.getValue().isInferred() && isPositionInSameLife(earlier, each.getValue())) {
                 continue;
             }
             if (!change.equals(earlier) || group.pending().keys().contains(each.getKey())) {
@@ -87,6 +94,44 @@ final class Offsets {
         return GroupError.NONE;
     }
 
+    private List<PutOffset> firstEndsSkippedBy(Sender sender, Map<OffsetKey, CommittedOffset> offsets) {
+        List<PutOffset> firstEnds = new ArrayList<>();
+        offsets.forEach((key, offset) -> endsTold(key, offset.topicLife())
+                .filter(ends -> sender.claimsMembership() && ends.mayBeSkippedBy(offset, sender.generation()))
+                .map(ends -> CommittedOffset.startingPoint(ends.first()).inLife(offset.topicLife()))
+                .ifPresent(point ->
+                        firstEnds.add(new PutOffset(key, point, group.age().minutes()))));
+        return firstEnds;
+    }
+
+    /** A member asks for its offsets only when it has joined. In a mere rebalance it could still commit what it has. */
+    private GroupError sendBack(Sender sender, List<PutOffset> points) {
+        if (!editor.room.onDisk()) {
+            return GroupError.COORDINATOR_NOT_AVAILABLE;
+        }
+        points.forEach(editor::apply);
+        membership.leave(List.of(sender));
+        return GroupError.UNKNOWN_MEMBER_ID;
+    }
+
+    private CommittedOffset withEarlierEnds(Sender sender, OffsetKey key, CommittedOffset offset) {
+        return ToldEnds.in(offset)
+                .map(told -> new ToldEnds(
+                                endsTold(key, offset.topicLife()).orElse(told).first(),
+                                told.latest(),
+                                Math.max(0, sender.generation()))
+                        .asOffset()
+                        .inLife(offset.topicLife()))
+                .orElse(offset);
+    }
+
+    private Optional<ToldEnds> endsTold(OffsetKey key, long life) {
+        PutOffset stored = group.offsets().get(key);
+        return stored != null && stored.committed().topicLife() == life
+                ? ToldEnds.in(stored.committed())
+                : Optional.empty();
+    }
+
     /** kafkajs commits a negative offset to say that it has none. */
     private static boolean isPositionInSameLife(@Nullable PutOffset stored, CommittedOffset other) {
         return stored != null
@@ -100,7 +145,7 @@ final class Offsets {
                 && editor.room.onDisk()
                 && group.pending().isEmpty()
                 && group.offsets().values().stream()
-                        .allMatch(each -> each.committed().isStartingPoint())) {
+                        .allMatch(each -> each.committed().isInferred())) {
             List.copyOf(group.offsets().keySet()).forEach(key -> editor.apply(new RemoveOffset(key)));
         }
     }
@@ -137,7 +182,7 @@ final class Offsets {
         Map<OffsetKey, CommittedOffset> found = new LinkedHashMap<>();
         for (OffsetKey key : keys == null ? group.offsets().keySet() : keys) {
             PutOffset stored = group.offsets().get(key);
-            if (stored != null) {
+            if (stored != null && ToldEnds.in(stored.committed()).isEmpty()) {
                 found.put(key, stored.committed().asShown());
             }
         }

@@ -31,9 +31,11 @@ public final class Tier {
     private final Address self;
     private final Forwarder forwarder;
     private final String network;
+    private final boolean isSecure;
     private final Set<Address> known = GatewayRoll.newRoll(REMEMBERED);
 
-    public Tier(Address self, Forwarder forwarder) {
+    public Tier(Address self, Forwarder forwarder, boolean isSecure) {
+        this.isSecure = isSecure;
         this.self = self;
         this.forwarder = forwarder;
         network = isLoopback(Address.withoutBrackets(self.host())) ? ownLoopback() : "";
@@ -49,14 +51,27 @@ public final class Tier {
         exchange(BRIEFLY, task);
     }
 
+    /**
+     * A client keeps the addresses for minutes, and one may meanwhile become a gateway of another cluster. Only a login keeps it from
+     * storing its records there.
+     */
+    public boolean listsOthersFor(KafkaRequest request) {
+        return isSecure && request.client().asksOnlyListedBrokers();
+    }
+
     public SingleBroker brokerFor(KafkaRequest request) {
         int id = request.client().mayForgetAnAddressThatChanges() ? SingleBroker.ownIdOf(self) : SingleBroker.ID;
-        List<Address> others = request.client().asksOnlyListedBrokers()
+        return new SingleBroker(self, id, List.of());
+    }
+
+    /** For Metadata that names topics. An admin client's names none, and it would wait for every broker that is listed. */
+    public SingleBroker brokerAmongOthersFor(KafkaRequest request) {
+        List<Address> others = listsOthersFor(request)
                 ? known.stream()
                         .filter(other -> !other.equals(self.withoutBrackets()))
                         .toList()
                 : List.of();
-        return new SingleBroker(self, id, others);
+        return new SingleBroker(self, brokerFor(request).id(), others);
     }
 
     private void exchange(RetryPolicy policy, Runnable then) {

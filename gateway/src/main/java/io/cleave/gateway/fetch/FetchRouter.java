@@ -294,7 +294,8 @@ public final class FetchRouter implements Activity {
         long next = NEVER;
         for (OwnerSession session : turn == null ? sessions : Set.of(turn)) {
             boolean isAwaited = now < session.awaitedUntilNanos;
-            if (!isAwaited && (onlyAwaited || session.isEmpty() || (session.hasNews && transport.isThrottled(session.node)))) {
+            if (!isAwaited
+                    && (onlyAwaited || session.isEmpty() || (session.hasNews && transport.isThrottled(session.node)))) {
                 continue;
             }
             if (session.isPolling) {

@@ -1,7 +1,6 @@
 package io.cleave.gateway.fetch;
-import java.util.Optional;
-import io.cleave.client.internal.transport.Activity;
 
+import io.cleave.client.internal.transport.Activity;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.server.kafka.common.Refusal;
 import io.cleave.server.kafka.fetch.FetchMessages;
@@ -12,6 +11,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.FetchRequestData;

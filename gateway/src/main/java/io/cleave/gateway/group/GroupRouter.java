@@ -1,6 +1,7 @@
 package io.cleave.gateway.group;
 
 import io.cleave.core.group.GroupIds;
+import io.cleave.core.group.GroupRequest;
 import io.cleave.core.ring.Address;
 import io.cleave.gateway.forward.Call;
 import io.cleave.gateway.forward.Forwarder;
@@ -44,6 +45,7 @@ import org.apache.kafka.common.protocol.Errors;
  * every group, so a move is no news.
  */
 public final class GroupRouter {
+    private static final short FIRST_LEAVE_WITH_A_REASON = 5;
     /** For reads, and for a member's requests, which its generation keeps apart from other clients' changes. */
     static final RetryPolicy PROMPT = new RetryPolicy(Integer.MAX_VALUE, Duration.ofSeconds(5), RetryPolicy.TIMEOUT);
 
@@ -72,6 +74,9 @@ public final class GroupRouter {
     private final RequestLine line = new RequestLine();
     private final RepeatedCommits repeats = new RepeatedCommits();
     private Optional<StartingPoints> starts = Optional.empty();
+
+    /** The connection has carried a sync or a heartbeat, and the latest heartbeat was accepted. */
+    private boolean isInTouchWithGroup;
 
     /** @param waitingBytes for the joins and syncs of all the gateway's clients */
     public GroupRouter(Forwarder forwarder, MemoryPool waitingBytes, Address gateway) {
@@ -111,6 +116,7 @@ public final class GroupRouter {
 
     public void sync(KafkaRequest request) {
         SyncGroupRequestData sync = request.parse(new SyncGroupRequestData());
+        isInTouchWithGroup = true;
         startsFor(request)
                 .ifPresent(own -> own.synced(new Membership(
                         sync.groupId(), sync.memberId(), sync.groupInstanceId(), sync.generationId(), line)));
@@ -128,23 +134,31 @@ public final class GroupRouter {
         startsFor(request)
                 .ifPresent(own -> own.heardFrom(
                         new Membership(group, beat.memberId(), beat.groupInstanceId(), beat.generationId(), line)));
-        forwarder.forward(
-                request,
-                promptCall(
-                        request,
-                        group,
-                        raw -> raw.parse(new HeartbeatResponseData()).errorCode()));
+        isInTouchWithGroup = false;
+        Function<RawMessage, Short> errorOf =
+                raw -> raw.parse(new HeartbeatResponseData()).errorCode();
+        forwarder.forward(request, promptCall(request, group, errorOf).onAnswer(response -> {
+            isInTouchWithGroup = errorOf.apply(response) == Errors.NONE.code();
+            request.answer(response);
+        }));
     }
 
     public void leave(KafkaRequest request) {
-        String group = request.parse(new LeaveGroupRequestData()).groupId();
-        forwardAfterOffsets(
-                request,
-                promptCall(
-                                request,
-                                group,
-                                raw -> raw.parse(new LeaveGroupResponseData()).errorCode())
-                        .onAnswer(response -> pass(request, response)));
+        LeaveGroupRequestData leave = request.parse(new LeaveGroupRequestData());
+        VerbatimCall call = promptCall(
+                        request,
+                        leave.groupId(),
+                        raw -> raw.parse(new LeaveGroupResponseData()).errorCode())
+                .onAnswer(response -> pass(request, response));
+        if (!isInTouchWithGroup
+                && request.client().leavesBeforeItRestarts()
+                && leave.members().size() == 1) {
+            leave.members().get(0).setReason(GroupRequest.Leave.AFTER_A_FAULT);
+            call.withBody(RawMessage.of(leave, FIRST_LEAVE_WITH_A_REASON))
+                    .onAnswer(response -> pass(
+                            request, RawMessage.of(response.parse(new LeaveGroupResponseData()), request.version())));
+        }
+        forwardAfterOffsets(request, call);
     }
 
     public void commit(KafkaRequest request) {
@@ -169,6 +183,7 @@ public final class GroupRouter {
 
     public void fetchOffsets(KafkaRequest request) {
         OffsetFetchRequestData asked = request.parse(new OffsetFetchRequestData());
+        startsFor(request).ifPresent(own -> own.asksForOffsets(asked.groupId()));
         RequestLine.Persistent fetch =
                 persistently(request, asked.groupId(), GroupRouter::isRefusedFetch, () -> {}, response -> {
                     if (request.client().refetchesOffsetsOnlyAfterHangUp() && isRefusedFetch(response)) {

@@ -25,7 +25,7 @@ record Membership(String group, String member, @Nullable String instance, int ge
     private static final short COMMIT_VERSION = 7;
 
     /** @param outcome is told whether they were stored */
-    void storeStartingPoints(Forwarder forwarder, Map<OffsetKey, Long> points, Consumer<Boolean> outcome) {
+    void storeStartingPoints(Forwarder forwarder, Map<OffsetKey, CommittedOffset> points, Consumer<Boolean> outcome) {
         RawMessage commit = RawMessage.of(commitOf(points), COMMIT_VERSION);
         line.add(done -> {
             Consumer<Boolean> end = outcome.andThen(told -> done.run());
@@ -40,22 +40,24 @@ record Membership(String group, String member, @Nullable String instance, int ge
 
     /** For a commit that won't be repeated. If its topic has been made anew, the group would otherwise be left without an offset. */
     void fallBackOnStarts(Forwarder forwarder, OffsetCommitRequestData refused, Runnable then) {
-        Map<OffsetKey, Long> starts = new TreeMap<>();
+        Map<OffsetKey, CommittedOffset> starts = new TreeMap<>();
         for (var topic : refused.topics()) {
-            topic.partitions().forEach(each -> starts.put(new OffsetKey(topic.name(), each.partitionIndex()), 0L));
+            topic.partitions()
+                    .forEach(each -> starts.put(
+                            new OffsetKey(topic.name(), each.partitionIndex()), CommittedOffset.startingPoint(0)));
         }
         storeStartingPoints(forwarder, starts, isStored -> then.run());
     }
 
-    private OffsetCommitRequestData commitOf(Map<OffsetKey, Long> points) {
+    private OffsetCommitRequestData commitOf(Map<OffsetKey, CommittedOffset> points) {
         Map<String, OffsetCommitRequestTopic> topics = new TreeMap<>();
         points.forEach((key, offset) -> topics.computeIfAbsent(
                         key.topic(), name -> new OffsetCommitRequestTopic().setName(name))
                 .partitions()
                 .add(new OffsetCommitRequestPartition()
                         .setPartitionIndex(key.partition())
-                        .setCommittedOffset(offset)
-                        .setCommittedMetadata(CommittedOffset.STARTING_POINT)));
+                        .setCommittedOffset(offset.offset())
+                        .setCommittedMetadata(offset.metadata())));
         return new OffsetCommitRequestData()
                 .setGroupId(group)
                 .setMemberId(member)

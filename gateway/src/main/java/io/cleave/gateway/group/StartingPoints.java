@@ -2,20 +2,24 @@ package io.cleave.gateway.group;
 
 import io.cleave.core.Clock;
 import io.cleave.core.group.Beginnings;
+import io.cleave.core.group.CommittedOffset;
 import io.cleave.core.group.OffsetKey;
 import io.cleave.gateway.api.ListOffsetsCall;
 import io.cleave.gateway.forward.Forwarder;
 import io.cleave.gateway.forward.RawMessage;
 import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.wire.KafkaRequest;
-import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Has a group remember where one connection's member began at a partition's end. kafkajs and Sarama commit only after a record, so
@@ -25,151 +29,122 @@ import org.jspecify.annotations.Nullable;
  * connection's request counts. For the query thread.
  */
 public final class StartingPoints {
-    private static final int BYTES_PER_PARTITION = 192;
+    private static final int MOST_GROUPS = 64;
 
-    /** A member that hasn't begun by then has gone elsewhere. */
-    private static final Duration KEPT = Duration.ofMinutes(5);
-
-    private final MemoryPool memory;
+    private final Supplier<MemberStart> newStart;
     private final Clock clock;
-    private final Forwarder forwarder;
-    private Beginnings beginnings = new Beginnings();
-    private long heldBytes;
-    private long notedAtNanos;
 
-    /** Whose offsets the beginnings are about. */
-    private String group = "";
-
-    /** Null until the connection has carried a member's request. Sarama may have synced at a former home. */
-    private @Nullable Membership member;
+    /** Least recently used first. */
+    private final Map<String, MemberStart> groups = new LinkedHashMap<>(2, 1, true);
 
     /** Then a question or a fetch could be either's. */
     private boolean servesSeveralGroups;
 
-    private boolean isStoring;
-
-    /** After a refusal only the member's next request leads to another try, so that fetches don't each cost one. */
-    private boolean wasRefused;
-
     public StartingPoints(MemoryPool memory, Clock clock, Forwarder forwarder) {
-        this.memory = memory;
+        newStart = () -> new MemberStart(memory, clock, forwarder);
         this.clock = clock;
-        this.forwarder = forwarder;
     }
 
     void synced(Membership sender) {
-        forget();
-        recognise(sender);
+        recognise(sender).beginSession();
     }
 
     /** For a heartbeat or a commit, before it is passed on. */
     void heardFrom(Membership sender) {
-        recognise(sender);
-        store(beginnings.dueInSessionAt(clock.nanos()), () -> {});
+        MemberStart start = recognise(sender);
+        Beginnings beginnings = start.beginnings();
+        start.store(servesSeveralGroups ? beginnings.dueAtOnce() : beginnings.dueInSessionAt(clock.nanos()), () -> {});
     }
 
-    void fetchedOffsets(String asked, RawMessage response) {
-        if (servesSeveralGroups || (member != null && !member.group().equals(asked))) {
-            return;
-        }
-        turnTo(asked);
+    /** Before the question is passed on, so that its answer has the points that the last session failed to store. */
+    void asksForOffsets(String group) {
+        Optional.ofNullable(groups.get(group)).ifPresent(MemberStart::storeWhatIsDueUnlessTried);
+    }
+
+    void fetchedOffsets(String group, RawMessage response) {
+        MemberStart start = startOf(group);
         for (var topic : response.parse(new OffsetFetchResponseData()).topics()) {
             for (var partition : topic.partitions()) {
                 var key = new OffsetKey(topic.name(), partition.partitionIndex());
                 if (partition.errorCode() == Errors.NONE.code() && partition.committedOffset() < 0) {
-                    expect(key);
+                    start.expect(key);
                 } else {
-                    beginnings.toldOffset(key);
+                    start.beginnings().toldOffset(key);
                 }
             }
         }
     }
 
-    /** @param answer lets the client know. One that begins wherever it is told the end is gets that only once it is stored. */
+    /** @param answer lets the client know, which it does only once the group has what it will need after a rejoin */
     public void told(KafkaRequest request, List<ListOffsetsCall.Question> questions, Runnable answer) {
-        forgetIfOver();
+        Runnable then = answer;
+        for (MemberStart start : groups.values()) {
+            var due = tell(start.beginnings(), questions, request.client().asksOnlyForWhereItBegins());
+            Runnable next = then;
+            then = () -> start.store(due, next);
+        }
+        then.run();
+    }
+
+    public void fetched(KafkaRequest request) {
+        List<MemberStart> beginning = groups.values().stream()
+                .filter(start -> !start.beginnings().isEmpty())
+                .toList();
+        if (beginning.isEmpty()) {
+            return;
+        }
+        var topics = request.parse(new FetchRequestData()).topics();
+        for (MemberStart start : beginning) {
+            Beginnings beginnings = start.beginnings();
+            for (var topic : topics) {
+                for (var asked : topic.partitions()) {
+                    beginnings.fetched(
+                            new OffsetKey(topic.topic(), asked.partition()), asked.fetchOffset(), clock.nanos());
+                }
+            }
+            start.storeWhatIsDueUnlessTried();
+        }
+    }
+
+    public void forget() {
+        groups.values().forEach(MemberStart::forget);
+    }
+
+    private static Map<OffsetKey, CommittedOffset> tell(
+            Beginnings beginnings, List<ListOffsetsCall.Question> questions, boolean beginsThere) {
+        List<OffsetKey> keys = new ArrayList<>();
         for (var question : questions) {
             var key = new OffsetKey(question.topic(), question.asked().partitionIndex());
             if (question.answer().errorCode() != Errors.NONE.code()) {
                 continue;
             }
+            keys.add(key);
             if (question.asked().timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP) {
                 beginnings.toldEnd(key, question.answer().offset());
             } else if (question.asked().timestamp() == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
                 beginnings.toldStart(key, question.answer().offset());
             }
         }
-        store(request.client().asksOnlyForWhereItBegins() ? beginnings.endsTold() : Map.of(), answer);
+        if (beginsThere) {
+            keys.forEach(beginnings::beginsAtEndTold);
+        }
+        return beginnings.dueBeforeTelling(keys);
     }
 
-    public void fetched(KafkaRequest request) {
-        forgetIfOver();
-        if (beginnings.isEmpty()) {
-            return;
-        }
-        for (var topic : request.parse(new FetchRequestData()).topics()) {
-            for (var asked : topic.partitions()) {
-                beginnings.fetched(new OffsetKey(topic.topic(), asked.partition()), asked.fetchOffset(), clock.nanos());
-            }
-        }
-        if (!isStoring && !wasRefused) {
-            store(beginnings.dueAtOnce(), () -> {});
-        }
+    private MemberStart recognise(Membership sender) {
+        MemberStart start = startOf(sender.group());
+        servesSeveralGroups |= !start.hasMember() && groups.values().stream().anyMatch(MemberStart::hasMember);
+        start.recognise(sender);
+        return start;
     }
 
-    public void forget() {
-        memory.giveBack(heldBytes);
-        heldBytes = 0;
-        beginnings = beginnings.next();
-    }
-
-    private void forgetIfOver() {
-        if (heldBytes > 0 && (beginnings.isEmpty() || clock.nanos() - notedAtNanos > KEPT.toNanos())) {
-            forget();
+    private MemberStart startOf(String group) {
+        MemberStart start = groups.computeIfAbsent(group, absent -> newStart.get());
+        if (groups.size() > MOST_GROUPS) {
+            Iterator<MemberStart> oldest = groups.values().iterator();
+            oldest.next().forget();
+            oldest.remove();
         }
-    }
-
-    private void recognise(Membership sender) {
-        servesSeveralGroups |= member != null && !member.group().equals(sender.group());
-        turnTo(sender.group());
-        forgetIfOver();
-        member = sender;
-        wasRefused = false;
-    }
-
-    private void turnTo(String other) {
-        if (!other.equals(group)) {
-            forget();
-            group = other;
-        }
-    }
-
-    /** Joins share the memory, and mustn't be refused for this. */
-    private void expect(OffsetKey key) {
-        int bytes =
-                beginnings.awaits(key) ? 0 : BYTES_PER_PARTITION + key.topic().length();
-        if (bytes == 0 || (memory.isMostlyFree() && memory.tryTake(bytes))) {
-            heldBytes += bytes;
-            beginnings.toldNoOffset(key);
-            notedAtNanos = clock.nanos();
-        }
-    }
-
-    private void store(Map<OffsetKey, Long> points, Runnable then) {
-        if (member == null || points.isEmpty()) {
-            then.run();
-            return;
-        }
-        Beginnings ofSession = beginnings;
-        isStoring = true;
-        member.storeStartingPoints(forwarder, points, isStored -> {
-            isStoring = false;
-            wasRefused = !isStored;
-            if (isStored) {
-                points.forEach(ofSession::stored);
-                forgetIfOver();
-            }
-            then.run();
-        });
+        return start;
     }
 }

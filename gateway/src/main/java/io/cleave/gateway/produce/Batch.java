@@ -67,9 +67,6 @@ final class Batch {
     }
 
     void giveUp() {
-        if (inDoubt && !Batches.isIdempotent(records)) {
-            production.stopConnection.run();
-        }
         if (inDoubt) {
             finish(Errors.REQUEST_TIMED_OUT, "the topic's owner didn't confirm; it may or may not be stored", -1);
         } else {
@@ -78,6 +75,14 @@ final class Batch {
     }
 
     void finish(Errors error, @Nullable String message, long offset) {
+        // A missing topic or a spoilt batch is no passing state of the owner.
+        boolean isRetried = error.exception() instanceof RetriableException
+                && error != Errors.UNKNOWN_TOPIC_OR_PARTITION
+                && error != Errors.UNKNOWN_TOPIC_ID
+                && error != Errors.CORRUPT_MESSAGE;
+        if (isRetried && !Batches.isIdempotent(records)) {
+            production.stopConnection.run();
+        }
         answer.setErrorCode(error.code()).setErrorMessage(message).setBaseOffset(offset);
         production.batchFinished();
     }

@@ -3,7 +3,7 @@ package io.cleave.gateway.produce;
 import io.cleave.server.kafka.wire.KafkaRequest;
 
 /**
- * Keeps the order of one connection's batches that have no sequence numbers. Once the fate of one is in doubt, its producer will
+ * Keeps the order of one connection's batches that have no sequence numbers. Once one has been given up, its producer will
  * send it again, and nothing tells that copy from the later batches that are on their way. So no more are passed on, and the
  * connection is closed when those that have come are answered. The producer then sends all that isn't confirmed again, in order.
  */

@@ -9,6 +9,7 @@ import io.cleave.core.ring.Address;
 import io.cleave.gateway.forward.Forwarder;
 import io.cleave.gateway.forward.RawMessage;
 import io.cleave.gateway.produce.ModelOwners;
+import io.cleave.server.audit.AuditLog;
 import io.cleave.server.kafka.api.GatewayRoll;
 import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.ApiVersionsApi;
@@ -16,6 +17,7 @@ import io.cleave.server.kafka.wire.ClientEnd;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
@@ -66,6 +68,26 @@ class TierTest {
                 .isNotEqualTo(shownBy(other, software).controllerId());
     }
 
+    @Test
+    void withoutSecurityNoClientIsLedToAnAddressThatItWasNotGiven() {
+        gateway("re-pointed", AuditLog.ANONYMOUS);
+
+        assertThat(shownBy(gateway("own", AuditLog.ANONYMOUS), "kafka-python").brokers())
+                .extracting(MetadataResponseBroker::host)
+                .containsExactly("own");
+    }
+
+    /** It asks every id that it has ever been shown for its groups, and each gateway gives all. */
+    @Test
+    void librdkafkaKnowsOneBrokerAfterUsingTwoGateways() {
+        var ids = Stream.of(one, other)
+                .map(gateway -> shownBy(gateway, "librdkafka").controllerId())
+                .distinct()
+                .toList();
+
+        KnownBug.stillShows("tier-breaks-group-lists", () -> assertThat(ids).hasSize(1));
+    }
+
     /** It follows its coordinator only to a new address. */
     @Test
     void saramaIsShownOneBroker() {
@@ -97,7 +119,7 @@ class TierTest {
         });
         Forwarder forwarder = new Forwarder(transport, owners, new Random(0), Runnable::run);
         forwarders.add(forwarder);
-        Tier tier = new Tier(new Address(host, 9092), forwarder);
+        Tier tier = new Tier(new Address(host, 9092), forwarder, !token.equals(AuditLog.ANONYMOUS));
         tier.announce();
         forwarder.poll();
         return tier;
@@ -108,8 +130,8 @@ class TierTest {
             if (request.api() == Api.API_VERSIONS) {
                 new ApiVersionsApi().answer(request, "", SingleBroker.ID);
             } else {
-                request.answer(
-                        gateway.brokerFor(request).metadata(RawMessage.of(new MetadataResponseData(), METADATA)));
+                request.answer(gateway.brokerAmongOthersFor(request)
+                        .metadata(RawMessage.of(new MetadataResponseData(), METADATA)));
             }
         });
         client.send(new ApiVersionsRequestData().setClientSoftwareName(software), GREETING);

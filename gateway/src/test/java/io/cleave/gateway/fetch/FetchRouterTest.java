@@ -1,9 +1,4 @@
 package io.cleave.gateway.fetch;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.Random;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,9 +17,12 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -40,6 +38,8 @@ import org.apache.kafka.common.protocol.types.RawTaggedField;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One reader without fetch sessions, and two owners that answer when the test says so. */
 class FetchRouterTest implements Clock {
@@ -477,7 +477,8 @@ class FetchRouterTest implements Clock {
                 .setMinBytes(1)
                 .setMaxBytes(maxBytes)
                 .setMaxWaitMs(maxWaitMillis)
-                .setSessionId(sessionId).setSessionEpoch(sessionEpoch);
+                .setSessionId(sessionId)
+                .setSessionEpoch(sessionEpoch);
         offsets.forEach((topic, offset) -> request.topics()
                 .add(new FetchTopic()
                         .setTopic(topic)

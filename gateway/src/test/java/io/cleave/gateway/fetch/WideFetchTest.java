@@ -1,5 +1,4 @@
 package io.cleave.gateway.fetch;
-import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +18,7 @@ import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
@@ -80,7 +80,10 @@ class WideFetchTest implements Clock {
             assertThat(response.sessionId()).isZero();
             assertThat(response.responses().get(0).partitions())
                     .hasSize(100)
-                    .allMatch(partition -> Errors.forCode(partition.errorCode()) == (followed.contains(partition.partitionIndex()) ? Errors.NONE : Errors.UNKNOWN_LEADER_EPOCH));
+                    .allMatch(partition -> Errors.forCode(partition.errorCode())
+                            == (followed.contains(partition.partitionIndex())
+                                    ? Errors.NONE
+                                    : Errors.UNKNOWN_LEADER_EPOCH));
         }
 
         assertThat(asked).hasSize(100);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import io.cleave.client.internal.transport.Transport;
 import io.cleave.core.group.Beginnings;
+import io.cleave.core.group.GroupRequest;
 import io.cleave.core.ring.Address;
 import io.cleave.gateway.api.ListOffsetsCall;
 import io.cleave.gateway.forward.Forwarder;
@@ -22,6 +23,8 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
@@ -36,6 +39,7 @@ import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopic;
 import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
@@ -49,12 +53,14 @@ class StartingPointsTest {
     private static final short COMMIT_VERSION = 7;
 
     private final List<Long> stored = new ArrayList<>();
+    private final List<String> endsKept = new ArrayList<>();
+    private final List<String> reasonsForLeaving = new ArrayList<>();
     private final Queue<Transport.Reply> unanswered = new ArrayDeque<>();
     private final ModelOwners owners = new ModelOwners();
     private final Transport transport = Reflection.newProxy(
             Transport.class,
             (proxy, method, arguments) -> method.getName().equals("send")
-                    ? stored.add(offsetIn((RawMessage) arguments[1])) && unanswered.add((Transport.Reply) arguments[3])
+                    ? note((RawMessage) arguments[1]) && unanswered.add((Transport.Reply) arguments[3])
                     : method.invoke(owners.transport(0), arguments));
     private final Forwarder forwarder = new Forwarder(transport, owners, new Random(0), Runnable::run);
     private final MemoryPool memory = new MemoryPool(1 << 20);
@@ -187,7 +193,6 @@ class StartingPointsTest {
     void aPointThatWasRefusedIsTriedAgain() {
         begin(-1);
         askForBothEnds(END);
-        points.heardFrom(member);
         answerCommits(Errors.ILLEGAL_GENERATION);
 
         heartbeat();
@@ -215,6 +220,55 @@ class StartingPointsTest {
         heartbeat();
 
         assertThat(stored).isEmpty();
+    }
+
+    @Test
+    void kafkajsPointThatWasRefusedIsStoredAtItsNextHeartbeatOrBeforeItsNextSessionBegins() {
+        speakAsKafkajs();
+        begin(-1);
+        tell(ListOffsetsRequest.LATEST_TIMESTAMP, END, () -> {});
+        answerCommits(Errors.COORDINATOR_NOT_AVAILABLE);
+
+        points.heardFrom(member);
+        answerCommits(Errors.ILLEGAL_GENERATION);
+        points.synced(member);
+        points.asksForOffsets("g");
+        answerCommits(Errors.NONE);
+        heartbeat();
+
+        assertThat(stored).containsExactly(END, END, END);
+        assertThat(memory.used()).isZero();
+    }
+
+    @Test
+    void saramaCanBeginOnlyOnceEachOfItsGroupsHasTheEnd() {
+        List<String> told = new ArrayList<>();
+        points.synced(new Membership("other", "m", null, 1, member.line()));
+        begin(-1);
+        tell(ListOffsetsRequest.LATEST_TIMESTAMP, END, () -> {});
+
+        tell(ListOffsetsRequest.EARLIEST_TIMESTAMP, 0, () -> told.add("the start"));
+        assertThat(told).isEmpty();
+        answerCommits(Errors.NONE);
+        heartbeat();
+
+        assertThat(told).hasSize(1);
+        assertThat(endsKept).containsExactly("cleave:ends 100 100 0");
+    }
+
+    @Test
+    void kafkajsLeaveOverANewConnectionIsPassedOnAsOneAfterAFault() {
+        handler = new GroupRouter(forwarder, memory, new Address("here", 1))::leave;
+
+        client.send(
+                new LeaveGroupRequestData().setMembers(List.of(new LeaveGroupRequestData.MemberIdentity())), (short) 3);
+        forwarder.poll();
+        client.runTasks();
+        forwarder.poll();
+        unanswered.remove().answered(RawMessage.of(new LeaveGroupResponseData(), (short) 5));
+
+        assertThat(reasonsForLeaving).containsExactly(GroupRequest.Leave.AFTER_A_FAULT);
+        assertThat(client.receive(new LeaveGroupResponseData(), (short) 3)).isPresent();
     }
 
     private void speakAsKafkajs() {
@@ -276,12 +330,18 @@ class StartingPointsTest {
         }
     }
 
-    private static long offsetIn(RawMessage commit) {
-        return commit.parse(new OffsetCommitRequestData())
+    private boolean note(RawMessage sent) {
+        if (sent.apiKey() == ApiKeys.LEAVE_GROUP.id) {
+            return reasonsForLeaving.add(
+                    sent.parse(new LeaveGroupRequestData()).members().get(0).reason());
+        }
+        var offset = sent.parse(new OffsetCommitRequestData())
                 .topics()
                 .get(0)
                 .partitions()
-                .get(0)
-                .committedOffset();
+                .get(0);
+        return offset.committedMetadata().startsWith("cleave:ends")
+                ? endsKept.add(offset.committedMetadata())
+                : stored.add(offset.committedOffset());
     }
 }

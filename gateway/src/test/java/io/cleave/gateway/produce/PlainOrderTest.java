@@ -2,6 +2,7 @@ package io.cleave.gateway.produce;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.gateway.forward.RetryPolicy;
 import io.cleave.server.kafka.wire.ClientEnd;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -43,6 +44,19 @@ class PlainOrderTest {
         assertThat(owners.stored.getOrDefault(TOPIC, List.of())).doesNotContain("waiting", "on its way");
         assertThat(List.of(answer(), answer()))
                 .containsExactly(Errors.REQUEST_TIMED_OUT, Errors.NOT_LEADER_OR_FOLLOWER);
+        assertThat(client.isOpen()).isFalse();
+    }
+
+    @Test
+    void norAheadOfOneThatWasGivenUpBeforeAnyAttempt() {
+        send("given up");
+        owners.nanos += RetryPolicy.TIMEOUT.toNanos();
+        onEveryLink(link -> {});
+        send("still in the socket");
+        onEveryLink(owners::arrive);
+
+        assertThat(owners.stored.getOrDefault(TOPIC, List.of())).isEmpty();
+        assertThat(answer()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
         assertThat(client.isOpen()).isFalse();
     }
 

@@ -1,5 +1,4 @@
 package io.cleave.server.kafka;
-import io.cleave.server.kafka.moves.NewLeaders;
 
 import io.cleave.common.SystemClock;
 import io.cleave.core.group.GroupBroker;
@@ -42,6 +41,7 @@ import io.cleave.server.kafka.memory.AppendGate;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.kafka.memory.WideRequests;
+import io.cleave.server.kafka.moves.NewLeaders;
 import io.cleave.server.kafka.order.FirstLevelNews;
 import io.cleave.server.kafka.order.Sender;
 import io.cleave.server.kafka.order.Senders;
@@ -198,7 +198,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                         .findFirst()
                         .map(provider -> provider.create(self.kafka(), keys, limits.halved(), pauses)));
         context.peers().on(Directory.class, homes::receive);
-        newLeaders = new NewLeaders(context.peers(), tables);
+        newLeaders = new NewLeaders(context.peers(), tables, homes::connectsTo);
         context.peers().on(Directory.class, newLeaders::receive);
         context.tables().onChange(newLeaders::tableChanged);
         port = new KafkaPort(

@@ -1,7 +1,6 @@
 package io.cleave.server.kafka.api;
-import io.cleave.server.kafka.wire.ShownLeaders;
-import io.cleave.core.ring.HashRange;
 
+import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.Route;
 import io.cleave.core.ring.TopicId;
@@ -16,6 +15,7 @@ import io.cleave.server.kafka.common.ReplicaSet;
 import io.cleave.server.kafka.common.TopicIds;
 import io.cleave.server.kafka.common.Unkeyed;
 import io.cleave.server.kafka.topic.Controller;
+import io.cleave.server.kafka.wire.ShownLeaders;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,5 +1,4 @@
 package io.cleave.server.kafka.api;
-import io.cleave.server.kafka.wire.ShownLeaders;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
@@ -29,6 +28,7 @@ import io.cleave.server.kafka.memory.WideRequests;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.LateRequestGuard;
 import io.cleave.server.kafka.wire.SharedResponse;
+import io.cleave.server.kafka.wire.ShownLeaders;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,5 +1,4 @@
 package io.cleave.server.kafka.api;
-import io.cleave.server.kafka.wire.ShownLeaders;
 
 import io.cleave.common.ListTags;
 import io.cleave.core.listing.ListPage;
@@ -14,6 +13,7 @@ import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.SharedResponse;
+import io.cleave.server.kafka.wire.ShownLeaders;
 import io.cleave.server.listing.TopicLister;
 import io.cleave.server.util.IntervalLimiter;
 import java.time.Duration;
@@ -22,7 +22,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;

@@ -222,6 +222,11 @@ public final class Client {
         return isKafkajsMember();
     }
 
+    /** kafkajs does when its retries have run out, and often over a new connection, which shows only this version. */
+    public boolean leavesBeforeItRestarts() {
+        return request == ApiKeys.LEAVE_GROUP && version == 3 && shown.software == Software.UNNAMED;
+    }
+
     /** It only logs the refusal, and commits again after its next batch. */
     public boolean dropsRefusedCommits() {
         return isKafkajsMember();

@@ -1,7 +1,6 @@
 package io.cleave.server.kafka.clients;
 
 import io.cleave.core.ring.HashRange;
-import java.time.Duration;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 

@@ -154,7 +154,8 @@ final class MembershipApi {
                 asked.groupId(),
                 leavers.stream()
                         .map(each -> sender(each.memberId(), each.groupInstanceId(), -1))
-                        .toList());
+                        .toList(),
+                leavers.stream().anyMatch(each -> GroupRequest.Leave.AFTER_A_FAULT.equals(each.reason())));
         if (request.version() == RELAYED_LEAVE) {
             calls.coordinate(request, leave, left -> request.on(calls.thread(), () -> answer(request, asked, left)));
             return;

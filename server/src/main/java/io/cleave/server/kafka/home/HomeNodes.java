@@ -1,5 +1,4 @@
 package io.cleave.server.kafka.home;
-import io.cleave.server.kafka.wire.ShownLeaders;
 
 import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
@@ -16,6 +15,7 @@ import io.cleave.server.kafka.clients.Client;
 import io.cleave.server.kafka.home.ReachWatcher.Fitness;
 import io.cleave.server.kafka.wire.ConnectionHandler;
 import io.cleave.server.kafka.wire.KafkaRequest;
+import io.cleave.server.kafka.wire.ShownLeaders;
 import io.cleave.server.peer.OwnerCalls;
 import io.cleave.server.util.IntervalLimiter;
 import java.time.Duration;
@@ -226,7 +226,8 @@ public final class HomeNodes implements AutoCloseable {
         }
     }
 
-    private CompletableFuture<Boolean> connectsTo(@Nullable Member node) {
+    /** To its Kafka address. False if this process has no gateway. */
+    public CompletableFuture<Boolean> connectsTo(@Nullable Member node) {
         return node == null || gateway.isEmpty()
                 ? CompletableFuture.completedFuture(false)
                 : gateway.get().canConnectTo(node.info().kafka());

@@ -17,11 +17,14 @@ final class Reach {
 
     private final Map<Integer, Failures> failures = new HashMap<>();
     private List<Integer> lost = List.of();
-    private int tried;
+    private List<Integer> sample = List.of();
 
-    /** @param connected by node, for all that were tried */
-    void noteRound(Map<Integer, Boolean> connected, long nowNanos) {
-        tried = connected.size();
+    /**
+     * @param connected by node, for all that were tried
+     * @param alwaysTried those of them that stand for the whole cluster
+     */
+    void noteRound(Map<Integer, Boolean> connected, List<Integer> alwaysTried, long nowNanos) {
+        sample = alwaysTried;
         failures.keySet().removeIf(node -> connected.getOrDefault(node, true));
         connected.forEach((node, isReached) -> {
             if (!isReached) {
@@ -38,12 +41,16 @@ final class Reach {
                 .toList();
     }
 
+    boolean hasFailed(int node) {
+        return failures.containsKey(node);
+    }
+
     List<Integer> lost() {
         return lost;
     }
 
     /** Whether this node and those that it reaches are no majority. Its table may then be of any age. */
     boolean isCutOff() {
-        return 2 * lost.size() > tried;
+        return 2 * lost.stream().filter(sample::contains).count() > sample.size();
     }
 }

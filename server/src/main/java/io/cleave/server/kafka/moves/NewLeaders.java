@@ -1,30 +1,31 @@
 package io.cleave.server.kafka.moves;
 
+import io.cleave.core.protocol.Directory;
+import io.cleave.core.protocol.Network;
+import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TopicId;
+import io.cleave.core.table.FormatLevel;
+import io.cleave.core.table.Member;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.RecentMoves;
 import io.cleave.core.table.RecentMoves.Move;
+import io.cleave.core.table.Table;
+import io.cleave.server.kafka.wire.KafkaRequest;
+import io.cleave.server.kafka.wire.ShownLeaders;
+import io.cleave.server.peer.OwnerCalls;
+import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import io.cleave.core.protocol.Directory;
-import io.cleave.server.kafka.wire.KafkaRequest;
-import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import io.cleave.server.kafka.wire.ShownLeaders;
-import io.cleave.server.peer.OwnerCalls;
-import io.cleave.core.protocol.Network;
-import io.cleave.core.ring.Address;
-import io.cleave.core.table.Table;
-import io.cleave.core.table.Member;
-import io.cleave.core.table.FormatLevel;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -36,6 +37,9 @@ public final class NewLeaders {
     /** For so long after a move, a node that is silent or behind keeps the leader from being named. A stalled one is evicted sooner. */
     static final Duration LONGEST_DOUBT = Duration.ofSeconds(3);
 
+    /** The same for an evicted node that still takes connections, and so has left those of its clients open. */
+    private static final Duration LONGEST_FREEZE = Duration.ofSeconds(10);
+
     /** Longer than a node holds either question. */
     private static final Duration TIMEOUT = Duration.ofMillis(400);
 
@@ -43,6 +47,7 @@ public final class NewLeaders {
 
     private final Network network;
     private final Supplier<Table> tables;
+    private final Function<Member, CompletableFuture<Boolean>> connects;
     private final LongSupplier nanos;
     private final Supplier<Duration> timeout;
     private final RecentMoves moves = new RecentMoves();
@@ -50,14 +55,20 @@ public final class NewLeaders {
     private final OwnerCalls<Directory.Refusals> formerOwners;
     private final OwnerCalls<List<Long>> newOwners;
 
-    public NewLeaders(Network network, Supplier<Table> tables) {
-        this(network, tables, System::nanoTime, () -> TIMEOUT);
+    public NewLeaders(Network network, Supplier<Table> tables, Function<Member, CompletableFuture<Boolean>> connects) {
+        this(network, tables, connects, System::nanoTime, () -> TIMEOUT);
     }
 
     /** @param timeout for another node's answer, by the system's clock */
-    public NewLeaders(Network network, Supplier<Table> tables, LongSupplier nanos, Supplier<Duration> timeout) {
+    public NewLeaders(
+            Network network,
+            Supplier<Table> tables,
+            Function<Member, CompletableFuture<Boolean>> connects,
+            LongSupplier nanos,
+            Supplier<Duration> timeout) {
         this.network = network;
         this.tables = tables;
+        this.connects = connects;
         this.nanos = nanos;
         this.timeout = timeout;
         formerOwners = new OwnerCalls<>(network);
@@ -88,39 +99,61 @@ public final class NewLeaders {
         Table table = tables.get();
         List<Move> recent = moves.at(nanos.getAsLong());
         long client = PlainProducers.clientOf(request);
+        boolean isPlain = request.client().leaderChanges().isPresent();
         Function<Move, Partition> now = move -> table.partitionOf(move.range().first());
         // A former owner begins to refuse only when the new one is about to serve, so it is asked second.
         return askEach(
                         recent.stream().filter(move -> !now.apply(move).isSettled()),
                         now.andThen(partition -> partition.owner().node()),
                         this::stillArriving)
-                .thenCompose(arriving -> askEach(recent.stream(), Move::from, (node, own) -> stillLeaving(node, own, client))
-                        .thenApply(leaving -> Stream.concat(arriving, leaving).map(Move::range).distinct().toList()))
+                .thenCompose(arriving -> askEach(
+                                recent.stream(),
+                                Move::from,
+                                (node, own) -> node.live()
+                                        ? stillLeaving(node, own, client, LONGEST_DOUBT)
+                                        : stillFrozen(node, own, client, isPlain))
+                        .thenApply(leaving -> Stream.concat(arriving, leaving)
+                                .map(Move::range)
+                                .distinct()
+                                .toList()))
                 .thenAccept(withheld -> request.show(new ShownLeaders(request.home(), withheld)));
     }
 
-    /** The nodes of the newest moves are asked, unless they have been evicted. */
+    /** The nodes of the newest moves are asked. */
     private CompletableFuture<Stream<Move>> askEach(
             Stream<Move> some,
             Function<Move, Integer> nodeOf,
             BiFunction<Member, List<Move>, CompletableFuture<List<Move>>> ask) {
-        List<CompletableFuture<List<Move>>> answers = some.collect(Collectors.groupingBy(nodeOf, LinkedHashMap::new, Collectors.toList())).entrySet().stream()
-                .flatMap(ofNode -> Stream.ofNullable(tables.get().member(ofNode.getKey()))
-                        .filter(node -> node.live() && node.info().newestFormatLevel() >= FormatLevel.SIXTH)
-                        .map(node -> ask.apply(node, ofNode.getValue())))
-                .limit(NODES_ASKED)
-                .toList();
+        List<CompletableFuture<List<Move>>> answers =
+                some.collect(Collectors.groupingBy(nodeOf, LinkedHashMap::new, Collectors.toList())).entrySet().stream()
+                        .flatMap(ofNode -> Stream.ofNullable(tables.get().member(ofNode.getKey()))
+                                .filter(node -> node.info().newestFormatLevel() >= FormatLevel.SIXTH)
+                                .map(node -> ask.apply(node, ofNode.getValue())))
+                        .limit(NODES_ASKED)
+                        .toList();
         return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
                 .thenApply(all -> answers.stream().flatMap(each -> each.join().stream()));
     }
 
-    private CompletableFuture<List<Move>> stillLeaving(Member former, List<Move> own, long client) {
+    /** A failover is held up only for a connection that has itself carried such batches. */
+    private CompletableFuture<List<Move>> stillFrozen(Member evicted, List<Move> own, long client, boolean isPlain) {
+        CompletableFuture<List<Move>> none = CompletableFuture.completedFuture(List.of());
+        if (!isPlain || !isYounger(own.get(0), LONGEST_FREEZE)) {
+            return none;
+        }
+        return connects.apply(evicted)
+                .completeOnTimeout(false, timeout.get().toNanos(), TimeUnit.NANOSECONDS)
+                .thenCompose(isThere -> isThere ? stillLeaving(evicted, own, client, LONGEST_FREEZE) : none);
+    }
+
+    private CompletableFuture<List<Move>> stillLeaving(Member former, List<Move> own, long client, Duration doubt) {
         List<HashRange> ranges = own.stream().map(Move::range).distinct().toList();
         return formerOwners
                 .ask(former, id -> new Directory.AskRefusals(id, client, ranges), timeout.get())
                 .thenApply(answer -> answer.orElse(new Directory.Refusals(0, List.of(), true)))
                 .thenApply(refusals -> own.stream()
-                        .filter(move -> refusals.recent().contains(move.range()) || (refusals.isBehind() && isYoung(move)))
+                        .filter(move -> refusals.recent().contains(move.range())
+                                || (refusals.isBehind() && isYounger(move, doubt)))
                         .toList());
     }
 
@@ -133,12 +166,12 @@ public final class NewLeaders {
                 .ask(owner, id -> new Directory.ReadEnds(id, samples), timeout.get())
                 .thenApply(answer -> IntStream.range(0, own.size())
                         .filter(i -> answer.map(ends -> ends.get(i) == Directory.Ends.NOT_OWNER)
-                                .orElse(isYoung(own.get(i))))
+                                .orElse(isYounger(own.get(i), LONGEST_DOUBT)))
                         .mapToObj(own::get)
                         .toList());
     }
 
-    private boolean isYoung(Move move) {
-        return nanos.getAsLong() - move.atNanos() < LONGEST_DOUBT.toNanos();
+    private boolean isYounger(Move move, Duration age) {
+        return nanos.getAsLong() - move.atNanos() < age.toNanos();
     }
 }

@@ -3,15 +3,13 @@ package io.cleave.server.kafka.moves;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multimap;
 import com.google.common.hash.Hashing;
-import io.cleave.core.ring.HashRange;
-import io.cleave.server.kafka.clients.RefusedBatches;
-import io.cleave.server.kafka.wire.Backlog;
-import java.util.Set;
-import java.util.function.LongSupplier;
 import io.cleave.core.protocol.Directory;
+import io.cleave.core.ring.HashRange;
+import io.cleave.server.kafka.wire.Backlog;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -45,11 +43,10 @@ final class PlainProducers {
         Set<HashRange> recent = ConcurrentHashMap.newKeySet();
         AtomicBoolean isBehind = new AtomicBoolean();
         return CompletableFuture.allOf(connectionsOf(question.client()).stream()
-                        .map(backlog -> backlog.isWorkedOffWithin(PATIENCE)
-                                .thenAccept(isDone -> {
-                                    isBehind.compareAndSet(false, !isDone && backlog.hasCarriedPlainBatches());
-                                    recent.addAll(recentAmong(question.ranges(), backlog, isDone));
-                                }))
+                        .map(backlog -> backlog.isWorkedOffWithin(PATIENCE).thenAccept(isDone -> {
+                            isBehind.compareAndSet(false, !isDone && backlog.hasCarriedPlainBatches());
+                            recent.addAll(recentAmong(question.ranges(), backlog, isDone));
+                        }))
                         .toArray(CompletableFuture[]::new))
                 .thenApply(all -> new Directory.Refusals(question.id(), List.copyOf(recent), isBehind.get()));
     }
@@ -57,7 +54,9 @@ final class PlainProducers {
     /** In a backlog, one range's batches may lie far apart. */
     private static List<HashRange> recentAmong(List<HashRange> ranges, Backlog backlog, boolean isWorkedOff) {
         Duration lately = isWorkedOff ? ROUND_TRIP : NewLeaders.LONGEST_DOUBT;
-        return ranges.stream().filter(range -> backlog.hasHadARefusal(range, lately)).toList();
+        return ranges.stream()
+                .filter(range -> backlog.hasHadARefusal(range, lately))
+                .toList();
     }
 
     private synchronized List<Backlog> connectionsOf(long client) {

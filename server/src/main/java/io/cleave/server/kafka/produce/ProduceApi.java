@@ -1,5 +1,4 @@
 package io.cleave.server.kafka.produce;
-import io.cleave.server.kafka.wire.Backlog;
 
 import io.cleave.common.RelayTags;
 import io.cleave.core.access.Permission;
@@ -20,6 +19,7 @@ import io.cleave.server.kafka.common.Refusal;
 import io.cleave.server.kafka.common.RingUpdates;
 import io.cleave.server.kafka.common.TopicIds;
 import io.cleave.server.kafka.topic.TopicAuthorizer;
+import io.cleave.server.kafka.wire.Backlog;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.RequestMetrics;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

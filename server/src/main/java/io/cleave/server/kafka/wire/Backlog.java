@@ -1,10 +1,9 @@
 package io.cleave.server.kafka.wire;
-import io.cleave.server.kafka.clients.RefusedBatches;
-import io.cleave.core.ring.HashRange;
-import java.util.Optional;
 
-import io.cleave.server.kafka.clients.Client;
+import io.cleave.core.ring.HashRange;
+import io.cleave.server.kafka.clients.RefusedBatches;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The appends that have reached this machine over one connection, and whose answers haven't left. Thread-safe. */

@@ -2,7 +2,6 @@ package io.cleave.server.kafka.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cleave.core.knownbugs.KnownBug;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.message.MetadataResponseData;

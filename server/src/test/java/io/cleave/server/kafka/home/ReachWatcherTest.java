@@ -14,10 +14,10 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** When a home, which is node 0 of four, sends its clients away. */
+/** When a home, which is node 0, sends its clients away. */
 class ReachWatcherTest {
     private static final Address THERE = new Address("there", 1);
-    private static final List<Member> NODES = IntStream.range(0, 4)
+    private static final List<Member> NODES = IntStream.range(0, 40)
             .mapToObj(
                     id -> new Member(new NodeInfo(id, "", THERE, THERE, THERE), 0, new Incarnation(id, 1), true, false))
             .toList();
@@ -25,6 +25,7 @@ class ReachWatcherTest {
     private Set<Integer> unreached = Set.of();
     private boolean othersReachAll = true;
     private long nanos;
+    private int size = 4;
     private final ReachWatcher watcher = new ReachWatcher(
             0,
             () -> nanos,
@@ -66,12 +67,24 @@ class ReachWatcherTest {
         assertThat(after(Duration.ZERO).isFit()).isTrue();
     }
 
+    @Test
+    void inALargeClusterACutToAnyOneNodeIsFound() {
+        size = NODES.size();
+        for (int node = 1; node < size; node++) {
+            unreached = Set.of(node);
+
+            assertThat(after(Reach.PATIENCE.plusSeconds(4)).better())
+                    .as("node %d", node)
+                    .isPresent();
+        }
+    }
+
     /** With a check now, and then one a second. */
     private Fitness after(Duration time) {
         for (long left = time.toSeconds(); left > 0; left--) {
-            watcher.check(NODES).join();
+            watcher.check(NODES.subList(0, size)).join();
             nanos += Duration.ofSeconds(1).toNanos();
         }
-        return watcher.check(NODES).join();
+        return watcher.check(NODES.subList(0, size)).join();
     }
 }
