@@ -6,7 +6,7 @@ An end that no owner had confirmed since the fetch began was given as -1, becaus
 
 | option | why not, or what it costs |
 | --- | --- |
-| Repeat the end that the reader was last given. | It is free, and a direct client's cached value is as old. But a fetch that follows an acknowledged append would be told that there is no such record. It is kept only for a high watermark beyond the reader's offset, which claims no end. |
+| Repeat the end that the reader was last given. | It is free, and a direct client's cached value is as old. But a fetch that follows an acknowledged append would be told that there is no such record. It was kept at first for a high watermark beyond the reader's offset, and [that was a wrong answer too](bugs/home-gives-no-high-watermark.md). |
 | Leave unconfirmed partitions out. | Sarama fails a partition that a response lacks, and Java's client discards a full response that lacks one. librdkafka only walks the response. It is kept for librdkafka, but alone it would never report an end. |
 | Check every owner as a fetch begins. | It hides the round trip while the fetch waits for records. It was built first, and lost: it costs three messages for each owner and fetch, it delays the poll at the busy owner by a round trip, and it upset the turns that owners take while memory is short (`FetchRouterTest.anOwnerWhoseLateRecordsFindNoMemory…` failed). It wasn't committed, and differed from the next option only in when `await` is called. |
 | **When a fetch is due, hurry the owners that owe an end.** | Two messages for each such owner, and one round trip before the response. |
@@ -20,3 +20,16 @@ An owner is waited for only if it has answered since it was last waited for, so 
 **A wrong guess.** We first took a check's answer as enough to end a fetch that doesn't wait. A check carries no records, so such a fetch could return empty beside a higher end. It now polls once more.
 
 No speeds were measured for this change.
+
+## When the owner has not answered
+
+These verdicts come from the clients' sources.
+
+| option | verdict |
+| --- | --- |
+| Hold the fetch until the owner answers. | One stalled owner would stop all of a reader's topics, and Sarama's heartbeats behind the fetch. |
+| An error for every reader. | kafkajs drops the whole response and rejoins its group, at each fetch of an outage. |
+| Leave the partition out for every reader. | Java's client drops the response, and a plain reader may take the gap for a broken server. |
+| **Leave it out for librdkafka and whatever may be kafkajs, and give the others an error.** | Chosen, as `Unconfirmed`. Neither states an end, so a wrong guess at the client costs only time. |
+
+An error costs Sarama 2 s, so a fetch now also waits for an owner that is new to it, has a backlog or is just taking the partition over. A slow owner would be too late again at each of Sarama's returns, so it then gets a turn of its own.

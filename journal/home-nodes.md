@@ -40,7 +40,7 @@ A wrong point is Cleave's own doing and skips everything, while a missing one le
 | **Use only the member's connection, and wait until its session has outlived its own first fetch.** | Chosen, as `Beginnings`. Recognising kafkajs only makes it sooner. |
 
 No rule can be exact for Sarama. A member that wants the start but has paused a partition sends nothing for it. If a reader of the end on the same client moves to this connection just then, the bytes are those of a member that wants the end.
-That point is taken back if the member fetches within five minutes. The price of the wait is that a home which fails in the first 4 s of a group's life leaves no point in partitions with records.
+That point is taken back if the member fetches within five minutes. A home that fails in the first 4 s of a group's life leaves no point in partitions with records, so the group also [keeps the ends that it was told](bugs/sarama-skips-after-early-rejoin.md).
 
 A client asks for its leaders and its coordinator at different moments. If its home changes in between, neither node would see it begin, so the former home sends a member on when a session begins (`SessionStarts`).
 
@@ -49,4 +49,4 @@ move every client when a node dies while the coordinator is away, so a home firs
 
 **Who gets a home** was first decided by the versions of the two tested releases. It is now every unnamed client in the range of versions that Sarama's source can send. Sarama's later releases were read, and not run.
 
-**What it costs.** One more hop for these clients, whose speed wasn't measured. A consumer that never commits reads again from its starting point after a rebalance. A node that has been a home opens up to eight connections a second.
+**What it costs.** One more hop for these clients, whose speed wasn't measured. A consumer that never commits reads again from its starting point after a rebalance. A node that has been a home opens up to 24 connections a second.

@@ -20,7 +20,7 @@ Where a caveat hid a loss, a leak or a wrong answer under default settings, the 
 | 11 | Kafka's list leaves out declared families. | It stays, since it takes an operator's declaration. The guarantees now name it. |
 | 12 | A full node closes an idle connection instead of refusing a newcomer. | It stays. An idle connection has nothing under way, so nothing is lost. |
 | 13 | Four differences from Kafka became 27. | They stay. The comparison had become wider, and the product hadn't changed. |
-| 14 | Only a high watermark that puts the reader at the end is fresh. | It stays. Any other tells the reader to read on, which it would do anyway. |
+| 14 | Only a high watermark that puts the reader at the end is fresh. | [Every one is fresh now](bugs/home-gives-no-high-watermark.md). |
 | 15 | Readers meet compaction's gaps. | It stays. It takes a compacted topic. |
 | 16 | After a restore, a ledger that BookKeeper no longer lists counts as expired. | It stays. BookKeeper can't open such a ledger, and a move that would [strand its metadata](bugs/moved-store-strands-bookkeeper.md) is refused. |
 | 17 | One owner takes only so many appends. | It stays a known issue. It is speed work. |

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** A home keeps trying to connect to the others (`ReachWatcher`). When it has lost half of them, or one that another node reaches, it closes its clients' connections and is nobody's home until that is mended. The producers then waited about 7 s.
 
-**Cost.** While half of the nodes are dead and no coordinator evicts them, kafkajs and Sarama get no metadata. A home watches eight nodes, so in a larger cluster it can miss a cut to a single other one.
+**Cost.** While half of the nodes are dead and no coordinator evicts them, kafkajs and Sarama get no metadata. At first a home watched only eight nodes, and in a larger cluster could miss a cut to another. It now also tries eight of the others each second, in turn, so with 100 nodes that takes up to 12 s longer.
 
 **Tests.** `ReachWatcherTest`.

@@ -15,7 +15,7 @@ These are the consumer's timeouts in each of 14 runs.
 
 **A wrong guess** was the test's pause between polls. The client also stayed with the frozen node when it had a whole second for asking.
 
-Known issue: a consumer with default settings still behaves so. This wasn't run against Kafka. No test is marked as expected to fail, since the client's own randomness decides each run.
+Known issue: a consumer with default settings still behaves so. This wasn't run against Kafka. `JavaRedialTest`, which is expected to fail, shows that the client prefers a node that it is dialling to any other.
 
 **Why no server can fix it.** While it redials, the client has no request for metadata open at any running node, and the protocol lets a server say nothing unasked. Its coordinator's answers name no leaders.
 A home node wouldn't help, since that can freeze too, and is then certain to be its only connection.

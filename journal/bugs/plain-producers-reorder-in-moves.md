@@ -23,4 +23,4 @@ Passing the batches on from the former owner would only race the direct ones. A 
 
 **Tests.** `LeaderChangesTest`, whose second test is expected to fail.
 
-Known issue: A directly connected producer that retries without idempotence, as librdkafka's does by default, can store records out of order when their partition moves. That is rare unless the former owner is slow. Set `enable.idempotence=true`, or use a gateway.
+Known issue: A directly connected producer that retries without idempotence, as librdkafka's does by default, can store records out of order after a fault: when an owner stays frozen for over 10 s or is cut off, or when the network holds a batch or its refusal for over 200 ms during a move. Set `enable.idempotence=true`, or use a gateway.

@@ -14,6 +14,6 @@ Status: partly fixed.
 
 **Why the rest stays.** In the source of 2.0.2, a group that waits for metadata is woken only by the answer to that request or by the periodic refresh. A new connection asks only about topics that the client already reads, so closing one doesn't help.
 Answering with an error before the tries are used up would wake it. But a running consumer sends the same request, and [loses its positions](slow-failover-skips-rdkafka.md) at that answer. Only [a second copy of every topic](../metadata-in-an-outage.md) would end it.
-No test is marked for this, since it takes the client's own three minutes.
+`OwnerlessTopicsTest.librdkafkasLastTryIsAnswered` is expected to fail. It shows the server's side, since the client's takes three minutes.
 
 Known issue: A librdkafka consumer that joins while one of its topics has no owner for over 3 minutes may read nothing for up to 5 minutes after that has ended. Restart it, or lower `topic.metadata.refresh.interval.ms`.

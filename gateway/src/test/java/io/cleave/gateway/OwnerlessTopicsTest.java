@@ -3,6 +3,7 @@ package io.cleave.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.Release;
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.server.kafka.api.CoordinatorApis;
 import io.cleave.server.kafka.api.OwnerlessTopics;
 import io.cleave.server.kafka.wire.ApiVersionsApi;
@@ -10,6 +11,7 @@ import io.cleave.server.kafka.wire.ClientEnd;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -72,6 +74,17 @@ class OwnerlessTopicsTest {
         greet(client, LIBRDKAFKA);
         askedAgain.get(0).answer(new MetadataResponseData());
         assertThat(client.receive(new MetadataResponseData(), VERSION)).isPresent();
+    }
+
+    /** A joining consumer tries three times, each over a new connection, and then waits for its next periodic refresh. */
+    @Test
+    void librdkafkasLastTryIsAnswered() {
+        List<Boolean> tries = Stream.generate(() -> isTold(connect(LIBRDKAFKA), false))
+                .limit(3)
+                .toList();
+
+        KnownBug.stillShows(
+                "rdkafka-consumer-stalls-after-outage", () -> assertThat(tries).contains(true));
     }
 
     private ClientEnd connect(String software) {
