@@ -21,4 +21,4 @@ Four plain readers, at a home and at a gateway, compared each partition's answer
 
 **Cost.** A reader without a session that is behind now reads at the pace of its slowest owner, up to 300 ms for each fetch. Sarama leaves a refused partition alone for 2 s, so it reads that much later after a failover.
 
-**Tests.** `FetchRouterTest.anAnswerWithoutAnErrorHasAnEndThatCoversAllEarlierAppends` and the four that follow it.
+**Tests.** `UnconfirmedTest`.
