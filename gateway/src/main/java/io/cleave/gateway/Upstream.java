@@ -112,13 +112,18 @@ final class Upstream implements ClientListener {
         appends = appendEngine.start(router);
         transactionalAppends = appendEngine.start(router);
         deletions = queryEngine.start(transport -> new Deletions(queryEngine, SystemClock.INSTANCE));
-        tier = new Tier(options.advertised(), newForwarder());
+        tier = new Tier(options.advertised(), newForwarder(), token != null);
         lists = new TopicLists(newForwarder(), tier::brokerFor, responses, this::onQueryThread, shared.listThread());
         appendEngine.stepSoon();
         queryEngine.stepSoon();
+<<<<<<< HEAD
         shared.queryThread()
                 .schedule(Bugs.guarded(this::warnIfNoRing), CONTACT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         if (!shared.isInNode()) {
+=======
+        shared.queryThread().schedule(this::warnIfNoRing, CONTACT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        if (!shared.isInNode() && token != null) {
+>>>>>>> fix-homes
             announceUntilClosed();
         }
     }

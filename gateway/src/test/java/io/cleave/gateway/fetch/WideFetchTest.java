@@ -18,6 +18,7 @@ import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
@@ -73,12 +74,16 @@ class WideFetchTest implements Clock {
         Set<Integer> asked = new HashSet<>();
 
         for (int i = 0; i < 1000 && asked.size() < 100; i++) {
-            asked.addAll(reader.fetch(partitions(0, 100).setSessionEpoch(0)));
+            Set<Integer> followed = reader.fetch(partitions(0, 100).setSessionEpoch(0));
+            asked.addAll(followed);
             FetchResponseData response = reader.response().orElseThrow();
             assertThat(response.sessionId()).isZero();
             assertThat(response.responses().get(0).partitions())
                     .hasSize(100)
-                    .allMatch(partition -> partition.errorCode() == 0 && partition.highWatermark() == -1);
+                    .allMatch(partition -> Errors.forCode(partition.errorCode())
+                            == (followed.contains(partition.partitionIndex())
+                                    ? Errors.NONE
+                                    : Errors.UNKNOWN_LEADER_EPOCH));
         }
 
         assertThat(asked).hasSize(100);
@@ -151,8 +156,12 @@ class WideFetchTest implements Clock {
             for (int node = 0; node < 2; node++) {
                 if (polls.isOpen(node)) {
                     HeldPolls.Poll poll = polls.take(node);
-                    FetchMessages.forEachAsked(poll.request(), (partition, place) -> asked.add(partition.index()));
-                    poll.reply().answered(new FetchResponseData());
+                    FetchResponseData ends = new FetchResponseData();
+                    FetchMessages.forEachAsked(poll.request(), (partition, place) -> {
+                        asked.add(partition.index());
+                        FetchMessages.add(ends, partition, new PartitionData().setPartitionIndex(partition.index()));
+                    });
+                    poll.reply().answered(ends);
                 }
             }
             return asked;

@@ -16,6 +16,7 @@ import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.SharedResponse;
+import io.cleave.server.kafka.wire.ShownLeaders;
 import io.cleave.server.listing.TopicLister;
 import io.cleave.server.util.IntervalLimiter;
 import java.time.Duration;
@@ -25,7 +26,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
@@ -250,7 +250,7 @@ public final class TopicListApi {
         private @Nullable KafkaRequest blocked;
 
         private @Nullable SharedResponse response;
-        private Optional<NodeInfo> homeInResponse = Optional.empty();
+        private ShownLeaders leadersInResponse = ShownLeaders.OWNERS;
 
         Handout(ListQuery query, Queue<KafkaRequest> askers, ListPage page) {
             this.query = query;
@@ -258,10 +258,20 @@ public final class TopicListApi {
             this.page = page;
         }
 
+<<<<<<< HEAD
         private SharedResponse responseWith(Optional<NodeInfo> home) {
             if (response == null || !home.equals(homeInResponse)) {
                 homeInResponse = home;
                 response = new SharedResponse(() -> describe(home, List.of()));
+=======
+        private SharedResponse responseWith(ShownLeaders leaders) {
+            if (response == null || !leaders.equals(leadersInResponse)) {
+                leadersInResponse = leaders;
+                response = new SharedResponse(() -> new ClusterMetadata(self, table, leaders)
+                        .describe(page.topics().stream()
+                                .map(ClusterMetadata.Entry::of)
+                                .toList()));
+>>>>>>> fix-homes
             }
             return response;
         }
@@ -326,10 +336,14 @@ public final class TopicListApi {
         private void answer(KafkaRequest asker, List<TopicInfo> members) {
             if (asker.equals(blocked)) {
                 blocked = null;
+<<<<<<< HEAD
                 asker.guarded(() -> asker.answer(
                         members.isEmpty()
                                 ? responseWith(asker.home())
                                 : new SharedResponse(() -> describe(asker.home(), members))));
+=======
+                asker.guarded(() -> asker.answer(responseWith(asker.leaders())));
+>>>>>>> fix-homes
                 // By way of the connection's thread, which has charged the budget for the answer by then.
                 asker.onIoThread(() -> thread.execute(this::next));
             }

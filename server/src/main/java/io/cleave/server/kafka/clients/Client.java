@@ -104,9 +104,22 @@ public final class Client {
 
     /** On the I/O thread, for a batch without sequence numbers. */
     public void notePlainBatch(long ringVersion) {
-        if (shown.leaderChanges.isEmpty() && (isLibrdkafka() || shown.software == Software.UNKNOWN)) {
+        if (shown.leaderChanges.isEmpty() && mayOvertakeItsBatches()) {
             shown.leaderChanges = Optional.of(new LeaderChanges(ringVersion));
         }
+    }
+
+    /**
+     * Without idempotence it puts refused batches back in their order, but sends to a new leader as soon as it hears of one. It may ask
+     * for metadata over a connection that has carried no records.
+     */
+    public boolean mayOvertakeItsBatches() {
+        return shown.software == Software.UNKNOWN || (isLibrdkafka() && (shown.producer || shown.onlyAdministers));
+    }
+
+    /** Empty unless it has {@link #leaderChanges}. */
+    public Optional<RefusedBatches> refusedBatches() {
+        return shown.leaderChanges.map(present -> shown.refusedBatches);
     }
 
     /** Empty unless it may send to a new leader ahead of batches that the former one has yet to refuse. */
@@ -119,6 +132,11 @@ public final class Client {
     /** Even without a session, it lets a response leave out the partitions that have no news. */
     public boolean toleratesOmittedPartitions() {
         return isLibrdkafka();
+    }
+
+    /** kafkajs also rejoins its group then. It fetches over a connection of its own, which shows nothing but the version. */
+    public boolean mayDropAResponseForOnePartitionsError() {
+        return request == ApiKeys.FETCH && shown.software == Software.UNNAMED && version >= 7 && version <= 11;
     }
 
     /** kafka-python 2.0 throws from its poll if a partition's answer has a batch but no record. Sarama, with this version too, ignores it. */
@@ -207,6 +225,11 @@ public final class Client {
     /** It gives each consumer connections of its own, and asks for a partition's end only in order to begin there. */
     public boolean asksOnlyForWhereItBegins() {
         return isKafkajsMember();
+    }
+
+    /** kafkajs does when its retries have run out, and often over a new connection, which shows only this version. */
+    public boolean leavesBeforeItRestarts() {
+        return request == ApiKeys.LEAVE_GROUP && version == 3 && shown.software == Software.UNNAMED;
     }
 
     /** It only logs the refusal, and commits again after its next batch. */

@@ -16,6 +16,7 @@ import io.cleave.server.kafka.clients.Client;
 import io.cleave.server.kafka.home.ReachWatcher.Fitness;
 import io.cleave.server.kafka.wire.ConnectionHandler;
 import io.cleave.server.kafka.wire.KafkaRequest;
+import io.cleave.server.kafka.wire.ShownLeaders;
 import io.cleave.server.peer.OwnerCalls;
 import io.cleave.server.util.IntervalLimiter;
 import java.time.Duration;
@@ -112,7 +113,7 @@ public final class HomeNodes implements AutoCloseable {
             // Every client then asks another node.
             return CompletableFuture.failedFuture(new IllegalStateException(UNFIT));
         }
-        return homeFor(request).thenAccept(home -> home.ifPresent(request::setHome));
+        return homeFor(request).thenAccept(home -> request.show(new ShownLeaders(home, List.of())));
     }
 
     @Override
@@ -227,7 +228,8 @@ public final class HomeNodes implements AutoCloseable {
         }
     }
 
-    private CompletableFuture<Boolean> connectsTo(@Nullable Member node) {
+    /** To its Kafka address. False if this process has no gateway. */
+    public CompletableFuture<Boolean> connectsTo(@Nullable Member node) {
         return node == null || gateway.isEmpty()
                 ? CompletableFuture.completedFuture(false)
                 : gateway.get().canConnectTo(node.info().kafka());

@@ -19,6 +19,7 @@ import io.cleave.server.kafka.common.Refusal;
 import io.cleave.server.kafka.common.RingUpdates;
 import io.cleave.server.kafka.common.TopicIds;
 import io.cleave.server.kafka.topic.TopicAuthorizer;
+import io.cleave.server.kafka.wire.Backlog;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.RequestMetrics;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -409,6 +410,7 @@ public final class ProduceApi {
         }
 
         private void hintAtLeader(int place, long hash) {
+            new Backlog(request).noteRefusal(hash);
             if (request.version() >= 10 && request.client().leaderChanges().isEmpty()) {
                 destinations
                         .leaderElsewhere(hash)

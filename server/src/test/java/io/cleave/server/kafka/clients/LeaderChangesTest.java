@@ -2,7 +2,6 @@ package io.cleave.server.kafka.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cleave.core.knownbugs.KnownBug;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -26,17 +25,6 @@ class LeaderChangesTest {
         assertThat(leadersOfEpochs(12, 11)).containsExactly(NONE, LEADER);
         nanos += LeaderChanges.TIME_FOR_REFUSALS.toNanos();
         assertThat(leadersOfEpochs(12, 11)).containsExactly(LEADER, LEADER);
-    }
-
-    /** The node that is asked can't know that the former owner has stalled with a batch. */
-    @Test
-    void noLeaderIsNamedWhileAFormerOwnerStillHasABatchToRefuse() {
-        leadersOfEpochs(11);
-        nanos += LeaderChanges.TIME_FOR_REFUSALS.toNanos();
-        List<Integer> leaders = leadersOfEpochs(11);
-
-        KnownBug.stillShows(
-                "plain-producers-reorder-in-moves", () -> assertThat(leaders).containsExactly(NONE));
     }
 
     private List<Integer> leadersOfEpochs(int... epochs) {
