@@ -174,9 +174,20 @@ public final class TopicCommands {
                     "Gives a topic back the records that commit 3aceeb6 hid after an upgrade, as far as the cluster's"
                             + " retention has kept them. Records of that topic that were deleted on purpose come back too.",
             footer = "%nExample:%n  cleave topic undelete orders/eu")
-    void undelete(@Parameters(paramLabel = "NAME") String name, @Mixin KafkaAccess kafka) {
+    void undelete(
+            @Parameters(paramLabel = "NAME") String name,
+            @Option(
+                            names = "--emptied",
+                            description = "Instead, undoes each partition's last deletion of records to the end,"
+                                    + " such as one that the network had held up.")
+                    boolean emptied,
+            @Mixin KafkaAccess kafka) {
         try (Admin admin = kafka.admin()) {
-            Undeletion.perform(name, admin);
+            if (emptied) {
+                Undeletion.undoEmptying(name, admin);
+            } else {
+                Undeletion.undoSizeLimit(name, admin);
+            }
             kafka.terminal().show(TopicReport.of(name, admin), TopicReport::forPeople);
         }
     }

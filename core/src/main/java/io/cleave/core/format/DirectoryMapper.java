@@ -74,10 +74,12 @@ final class DirectoryMapper {
             proto.getUptimeBuilder().setAskerLog(uptime.askerLog()).setNanos(uptime.nanos());
         } else if (directory instanceof Directory.Told told) {
             proto.setTold(NoticeMapper.toProto(told));
+        } else if (directory instanceof Directory.Guests guests) {
+            proto.setTold(NoticeMapper.toProto(guests));
         } else if (directory instanceof Directory.LogNote sent) {
             proto.setLogNote(NoticeMapper.toProto(sent.note()));
         } else if (directory instanceof Directory.Heard heard) {
-            proto.getHeardBuilder().setId(heard.id()).setNode(heard.node()).setLiveNodes(heard.liveNodes());
+            proto.setHeard(NoticeMapper.toProto(heard));
         } else if (directory instanceof Directory.PassedHeartbeat passed) {
             proto.getPassedHeartbeatBuilder()
                     .setId(passed.id())
@@ -160,11 +162,7 @@ final class DirectoryMapper {
                         proto.getUptime().getAskerLog(), proto.getUptime().getNanos());
             case TOLD -> NoticeMapper.fromProto(proto.getTold());
             case LOG_NOTE -> new Directory.LogNote(NoticeMapper.fromProto(proto.getLogNote()));
-            case HEARD ->
-                new Directory.Heard(
-                        proto.getHeard().getId(),
-                        proto.getHeard().getNode(),
-                        proto.getHeard().getLiveNodes());
+            case HEARD -> NoticeMapper.fromProto(proto.getHeard());
             case PASSED_HEARTBEAT ->
                 new Directory.PassedHeartbeat(
                         proto.getPassedHeartbeat().getId(),

@@ -13,7 +13,48 @@ final class NoticeMapper {
         return (told.editsOrDeletes() ? proto.setDeleted(DirectoryProto.Deleted.getDefaultInstance()) : proto).build();
     }
 
-    static Directory.Told fromProto(DirectoryProto.Told proto) {
+    static DirectoryProto.Told toProto(Directory.Guests news) {
+        DirectoryProto.Told.Builder proto = DirectoryProto.Told.newBuilder()
+                .setId(news.id())
+                .setSentAtNanos(news.sentAtNanos())
+                .setEcho(news.echo());
+        DirectoryProto.Guests.Builder guests = proto.getGuestsBuilder().setAsOfNanos(news.asOfNanos());
+        news.changes()
+                .forEach(change -> guests.addChangesBuilder()
+                        .setKind(change.kind())
+                        .setSubject(change.subject())
+                        .setAsker(change.asker())
+                        .setConnection(change.connection())
+                        .setAgeNanos(change.ageNanos()));
+        return proto.build();
+    }
+
+    static DirectoryProto.Heard toProto(Directory.Heard heard) {
+        return DirectoryProto.Heard.newBuilder()
+                .setId(heard.id())
+                .setNode(heard.node())
+                .setLiveNodes(heard.liveNodes())
+                .setEcho(heard.echo())
+                .build();
+    }
+
+    static Directory.Heard fromProto(DirectoryProto.Heard proto) {
+        return new Directory.Heard(proto.getId(), proto.getNode(), proto.getLiveNodes(), proto.getEcho());
+    }
+
+    static Directory fromProto(DirectoryProto.Told proto) {
+        if (proto.hasGuests()) {
+            var changes = proto.getGuests().getChangesList().stream()
+                    .map(each -> new Directory.Guests.Change(
+                            each.getKind(),
+                            each.getSubject(),
+                            each.getAsker(),
+                            each.getConnection(),
+                            each.getAgeNanos()))
+                    .toList();
+            return new Directory.Guests(
+                    proto.getId(), changes, proto.getGuests().getAsOfNanos(), proto.getSentAtNanos(), proto.getEcho());
+        }
         return new Directory.Told(
                 proto.getId(), proto.hasDeleted() || proto.getEdited().getSettingsCount() > 0);
     }

@@ -37,6 +37,7 @@ public final class GroupListDuty {
 
     private Table seen = Table.UNSEEDED;
     private Optional<Long> wasLowestAtNanos = Optional.empty();
+    private Optional<Long> stoodInAtNanos = Optional.empty();
 
     public GroupListDuty(int self, Clock clock) {
         this.self = self;
@@ -60,6 +61,9 @@ public final class GroupListDuty {
                 && table.members().stream()
                         .noneMatch(lower -> lower.id() < self && lower.live() && before.isLive(lower.incarnation()))) {
             wasLowestAtNanos = Optional.of(clock.nanos());
+            if (before.members().stream().anyMatch(lower -> lower.id() < self)) {
+                stoodInAtNanos = wasLowestAtNanos;
+            }
         }
     }
 
@@ -68,6 +72,11 @@ public final class GroupListDuty {
         boolean mayBeLowestKnown =
                 wasLowestAtNanos.filter(then -> isWithin(OLDEST_METADATA, then)).isPresent();
         return promise == Promise.WAS_ASKED || (promise == Promise.IF_ASKED && !mayBeLowestKnown);
+    }
+
+    /** Whether it has lately seen every lower node away, so that it is the lowest that some client may know. */
+    public synchronized boolean hasStoodInForLister() {
+        return stoodInAtNanos.filter(then -> isWithin(OLDEST_METADATA, then)).isPresent();
     }
 
     /**

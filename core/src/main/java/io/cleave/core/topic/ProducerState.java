@@ -55,7 +55,7 @@ final class ProducerState {
         lastBatches = hasDigests ? LastBatches.read(in) : LastBatches.NONE;
     }
 
-    void writeTo(ByteWriter out) {
+    void writeTo(ByteWriter out, int formatLevel) {
         out.int64(id)
                 .varint(epoch + (hasDigests() ? AppendRecord.HAS_DIGESTS : 0))
                 .varint(written)
@@ -65,7 +65,7 @@ final class ProducerState {
             out.varint(value);
         }
         if (hasDigests()) {
-            lastBatches.writeTo(out);
+            lastBatches.writeTo(out, formatLevel);
         }
     }
 
@@ -158,6 +158,22 @@ final class ProducerState {
         return next;
     }
 
+    /** For the first batch of a later epoch, before it is {@linkplain #wrote noted}. */
+    ProducerState inEpochOf(AppendRecord first) {
+        ProducerState next = new ProducerState(id, first.producerEpoch());
+        next.lastBatches = lastBatches.beforeEpochOf(first);
+        return next;
+    }
+
+    /**
+     * For the first batch of a later epoch. Java and librdkafka raise their epoch when a batch fails, and send those behind it again under
+     * new numbers, even if they are stored. Equal new records look the same, so such a batch is neither stored nor confirmed.
+     */
+    boolean refusesAsRenumbered(Append append) {
+        return append.maxTimestamp() / 1000 <= lastWriteSeconds + TopicProducers.SKEW_SECONDS
+                && lastBatches.refuses(append);
+    }
+
     void wrote(AppendRecord record, long seconds) {
         long offset = record.offset();
         written += record.resumedAt();
@@ -172,7 +188,7 @@ final class ProducerState {
             runs[runs.length - 1] = offset;
         }
         written += record.records();
-        lastBatches = lastBatches.followedBy(record.records(), record.digest());
+        lastBatches = lastBatches.followedBy(record);
         lastWriteSeconds = seconds;
         watchedSinceMinute = UNWATCHED;
     }

@@ -21,6 +21,13 @@ public record RecordDeletion(
     /** In place of an offset, this asks for {@link TopicRetention#undelete}. Kafka refuses it, like any other below -1. */
     public static final long UNDO = -10_000;
 
+    /** The same for {@link TopicRetention#undoEmptying}. */
+    public static final long UNDO_EMPTYING = -10_001;
+
+    public static boolean isValid(long beforeOffset) {
+        return beforeOffset >= END || beforeOffset == UNDO || beforeOffset == UNDO_EMPTYING;
+    }
+
     public RecordDeletion(PartitionRef partition, long beforeOffset) {
         this(partition, beforeOffset, beforeOffset == END, null);
     }

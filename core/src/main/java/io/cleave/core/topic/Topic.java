@@ -36,15 +36,6 @@ public final class Topic implements RingItem {
     /** A writer or two, and their restarts. The number of topics bounds what these take. */
     private static final int FEW_PRODUCERS = 4;
 
-    /** What few topics have shares one field. */
-    private record RareParts(
-            @Nullable TopicCounters counters, @Nullable TopicTransactions transactions) {
-        int heapBytes() {
-            return (counters == null ? 0 : counters.heapBytes())
-                    + (transactions == null ? 0 : transactions.heapBytes());
-        }
-    }
-
     private final String name;
     private final long hash;
     final long life;
@@ -75,7 +66,7 @@ public final class Topic implements RingItem {
     @Nullable
     Archive archive;
 
-    private @Nullable RareParts rare;
+    RareParts rare = RareParts.NONE;
 
     @Nullable
     FamilyPart family;
@@ -148,7 +139,7 @@ public final class Topic implements RingItem {
 
     @Override
     public void writeBody(ByteWriter out, int flags, int formatLevel) {
-        TopicCodec.writeBody(this, out, flags);
+        TopicCodec.writeBody(this, /* withProducers= */ true, out, flags, formatLevel);
     }
 
     @Override
@@ -175,7 +166,7 @@ public final class Topic implements RingItem {
                 + (family == null ? 0 : family.heapBytes())
                 + (ages == null ? 0 : ages.heapBytes())
                 + (archive == null ? 0 : archive.heapBytes())
-                + (rare == null ? 0 : rare.heapBytes());
+                + rare.heapBytes();
         int record = changes == null ? 0 : changes.heapBytes();
         return BASE_HEAP_BYTES
                 + name.length()
@@ -333,15 +324,11 @@ public final class Topic implements RingItem {
 
     @Nullable
     TopicTransactions transactions() {
-        return rare == null ? null : rare.transactions;
+        return rare.transactions();
     }
 
     void setTransactions(@Nullable TopicTransactions transactions) {
-        setRareParts(countersIfAny(), transactions);
-    }
-
-    void setRareParts(@Nullable TopicCounters counters, @Nullable TopicTransactions transactions) {
-        rare = counters == null && transactions == null ? null : new RareParts(counters, transactions);
+        rare = rare.withTransactions(transactions);
     }
 
     public @Nullable CarrierCursor cursor() {
@@ -385,6 +372,7 @@ public final class Topic implements RingItem {
         }
         long start = offset == RecordDeletion.END ? end : offset;
         deletedBefore = start;
+        rare = rare.withEmptiedFrom(-1);
         ages = start == end ? null : ages;
         keepWith(archive);
         return true;
@@ -394,14 +382,14 @@ public final class Topic implements RingItem {
         TopicCounters counters = countersIfAny();
         if (counters == null) {
             counters = new TopicCounters();
-            rare = new RareParts(counters, transactions());
+            rare = rare.withCounters(counters);
         }
         return counters;
     }
 
     @Nullable
     TopicCounters countersIfAny() {
-        return rare == null ? null : rare.counters;
+        return rare.counters();
     }
 
     /** Null if the batch should be stored; otherwise the answer that it gets instead. */
@@ -458,8 +446,8 @@ public final class Topic implements RingItem {
         edge.fold(position);
     }
 
-    public boolean mayRepeatWhatACrowdPushedOut(Append append, long wallMillis) {
-        return TopicProducers.mayRepeatWhatACrowdPushedOut(this, append, wallMillis);
+    public @Nullable Appended doubtAfterACrowd(Append append, long wallMillis) {
+        return TopicProducers.doubtAfterACrowd(this, append, wallMillis);
     }
 
     /** Says whether it forgot any. The topic must then be written whole, so that a replay forgets the same ones. */

@@ -46,7 +46,7 @@ public final class TopicAmendments {
     public static void writeWithoutProducers(Topic topic, OwnLog log) {
         int flags = topic.flags(log.formatLevel());
         ByteWriter out = log.begin(RecordKind.AMENDED).int64(topic.hash()).varint(flags);
-        TopicCodec.writeBody(topic, TopicProducers.NONE, out, flags);
+        TopicCodec.writeBody(topic, /* withProducers= */ false, out, flags, log.formatLevel());
         log.end();
     }
 
@@ -59,6 +59,7 @@ public final class TopicAmendments {
         Topic amended = TopicCodec.read(earlier.hash(), earlier.name(), (int) flags, in);
         amended.producers = earlier.producers;
         amended.hasDigests = earlier.hasDigests;
+        amended.rare = amended.rare.withPushedOut(earlier.rare.pushedOut());
         return amended;
     }
 }

@@ -43,6 +43,13 @@ public final class TopicCodec {
             | HAS_FED_OFFSET
             | HAS_CURSOR;
 
+    /** From level 6 on, a bit in the time of the last forgotten write says that {@link PushedOut} follows. */
+    private static final long HAS_TRACES = 1L << 55;
+
+    // The bits of the byte after the start. The second needs level 6.
+    private static final int HAS_AGES = 1;
+    private static final int WAS_EMPTIED = 2;
+
     private TopicCodec() {}
 
     public static Topic read(long hash, String name, int flags, ByteReader in) {
@@ -54,12 +61,16 @@ public final class TopicCodec {
                 new Topic(new PartitionRef(name, partition, hash, life), (flags & DELETED) != 0, new IndexEdge(in));
         topic.partitioning = partitioning;
         if ((flags & HAS_FORGOTTEN) != 0) {
-            topic.forgottenThroughSeconds = in.varint();
+            long flagged = in.varint();
+            topic.forgottenThroughSeconds = flagged & ~HAS_TRACES;
+            topic.rare = topic.rare.withPushedOut((flagged & HAS_TRACES) != 0 ? PushedOut.read(in) : null);
         }
         if ((flags & HAS_SETTINGS) != 0) {
             topic.settings = TopicSettings.read(in);
             topic.deletedBefore = in.varint();
-            topic.ages = in.int8() == 0 ? null : RecordAges.read(in);
+            int parts = in.int8();
+            topic.rare = topic.rare.withEmptiedFrom((parts & WAS_EMPTIED) != 0 ? in.varint() : -1);
+            topic.ages = (parts & HAS_AGES) != 0 ? RecordAges.read(in) : null;
         }
         if ((flags & HAS_COUNT) != 0) {
             long count = in.varint();
@@ -72,9 +83,12 @@ public final class TopicCodec {
             topic.changes = ChangeRecord.read(in);
         }
         topic.archive = (flags & HAS_ARCHIVE) != 0 ? Archive.read(in) : null;
-        topic.setRareParts(
-                (flags & HAS_COUNTERS) != 0 ? TopicCounters.read(in) : null,
-                (flags & (HAS_TRANSACTIONS | HAS_ABORTS)) != 0 ? TopicTransactions.read(flags, in) : null);
+        if ((flags & HAS_COUNTERS) != 0) {
+            topic.rare = topic.rare.withCounters(TopicCounters.read(in));
+        }
+        if ((flags & (HAS_TRANSACTIONS | HAS_ABORTS)) != 0) {
+            topic.setTransactions(TopicTransactions.read(flags, in));
+        }
         if ((flags & HAS_MARKS) != 0) {
             topic.family = CarrierMarks.read(in);
         } else if ((flags & HAS_CURSOR) != 0) {
@@ -114,11 +128,10 @@ public final class TopicCodec {
                 | (topic.hasForgotten() ? HAS_FORGOTTEN : 0);
     }
 
-    static void writeBody(Topic topic, ByteWriter out, int flags) {
-        writeBody(topic, topic.producers, out, flags);
-    }
-
-    static void writeBody(Topic topic, ProducerState[] producers, ByteWriter out, int flags) {
+    static void writeBody(Topic topic, boolean withProducers, ByteWriter out, int flags, int formatLevel) {
+        boolean isSixth = formatLevel >= FormatLevel.SIXTH;
+        ProducerState[] producers = withProducers ? topic.producers : TopicProducers.NONE;
+        PushedOut pushedOut = withProducers && isSixth ? topic.rare.pushedOut() : null;
         out.int64(topic.life);
         if ((flags & PARTITIONED) != 0) {
             out.varint(topic.partition());
@@ -128,11 +141,18 @@ public final class TopicCodec {
         }
         topic.index.writeTo(out);
         if ((flags & HAS_FORGOTTEN) != 0) {
-            out.varint(topic.forgottenThroughSeconds);
+            out.varint(topic.forgottenThroughSeconds | (pushedOut == null ? 0 : HAS_TRACES));
+            if (pushedOut != null) {
+                pushedOut.writeTo(out);
+            }
         }
         if ((flags & HAS_SETTINGS) != 0) {
             topic.settings.writeTo(out);
-            out.varint(topic.deletedBefore).int8(topic.ages == null ? 0 : 1);
+            boolean wasEmptied = isSixth && topic.rare.emptiedFrom() >= 0;
+            out.varint(topic.deletedBefore).int8((topic.ages == null ? 0 : HAS_AGES) | (wasEmptied ? WAS_EMPTIED : 0));
+            if (wasEmptied) {
+                out.varint(topic.rare.emptiedFrom());
+            }
             if (topic.ages != null) {
                 topic.ages.writeTo(out);
             }
@@ -168,7 +188,7 @@ public final class TopicCodec {
                 .signedVarint(topic.maxTimestamp)
                 .varint(producers.length);
         for (ProducerState producer : producers) {
-            producer.writeTo(out);
+            producer.writeTo(out, formatLevel);
         }
     }
 }

@@ -1,6 +1,9 @@
 package io.cleave.core.topic;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +14,7 @@ final class TopicProducers {
     static final ProducerState[] NONE = {};
 
     /** How far a client's clock may be ahead of a node's. */
-    private static final long SKEW_SECONDS = 60;
+    static final long SKEW_SECONDS = 60;
 
     /** Keeps one topic's metadata well inside a log entry. */
     private static final int MAX_PRODUCERS = 10_000;
@@ -51,6 +54,12 @@ final class TopicProducers {
                         : producers[known].meetsConditionOf(append);
                 return holds ? null : Appended.without(Outcome.OUT_OF_SEQUENCE);
             }
+            if (known >= 0
+                    && append.isFirst()
+                    && append.transaction() == null
+                    && producers[known].refusesAsRenumbered(append)) {
+                return Appended.UNPROVABLE_RETRY;
+            }
             // Otherwise a refused first batch could be overtaken by the one behind it.
             Outcome refusal = known < 0 ? Outcome.FIRST_BATCH_MISSING : Outcome.OUT_OF_SEQUENCE;
             return append.isFirst() || (known < 0 && append.resumes()) ? null : Appended.without(refusal);
@@ -61,20 +70,32 @@ final class TopicProducers {
     }
 
     /**
-     * Whether a stock producer's batch may repeat one that the topic has forgotten sooner than Kafka would have, to make room in a crowd.
-     * Any refusal that the producer recovers from would have it stored again under other numbers.
+     * The refusal of a stock producer's batch that may repeat one which the topic has forgotten sooner than Kafka would have, to make room
+     * in a crowd, or null. Any refusal that the producer recovers from would have a retry stored again under other numbers.
      */
-    static boolean mayRepeatWhatACrowdPushedOut(Topic topic, Append append, long wallMillis) {
+    static @Nullable Appended doubtAfterACrowd(Topic topic, Append append, long wallMillis) {
+        if (!topic.hasForgotten()
+                || append.producer() == Append.NO_PRODUCER
+                || append.digest() == Append.NO_DIGEST
+                || append.transaction() != null
+                || !PushedOut.isRecent(topic.forgottenThroughSeconds, wallMillis / 1000)
+                || indexOf(topic.producers, append.producer()) >= 0) {
+            return null;
+        }
         long doubtedThroughSeconds = topic.forgottenThroughSeconds + SKEW_SECONDS;
-        return topic.hasForgotten()
-                && append.producer() != Append.NO_PRODUCER
-                && append.digest() != Append.NO_DIGEST
-                && append.transaction() == null
-                && Math.abs(wallMillis / 1000 - topic.forgottenThroughSeconds) <= ProducerState.MEMORY_SECONDS
-                && append.maxTimestamp() >= 0
+        boolean isOldEnough = append.maxTimestamp() >= 0
                 && append.maxTimestamp() / 1000 <= doubtedThroughSeconds
-                && ProducerIds.issuedAtMillis(append.producer(), wallMillis) / 1000 <= doubtedThroughSeconds
-                && indexOf(topic.producers, append.producer()) < 0;
+                && ProducerIds.issuedAtMillis(append.producer(), wallMillis) / 1000 <= doubtedThroughSeconds;
+        PushedOut pushedOut = topic.rare.pushedOut();
+        PushedOut.Verdict verdict = pushedOut == null ? PushedOut.Verdict.NEW : pushedOut.judge(append, wallMillis);
+        if (isOldEnough || verdict == PushedOut.Verdict.REPEATS) {
+            return Appended.UNPROVABLE_RETRY;
+        }
+        // A producer that can raise its epoch also keeps its timestamps, which have cleared this batch.
+        if (verdict == PushedOut.Verdict.UNTRACED && append.producerEpoch() == 0) {
+            return append.resumes() ? Appended.UNPROVABLE_RETRY : Appended.without(Outcome.UNKNOWN_PRODUCER);
+        }
+        return null;
     }
 
     /** Says whether it forgot any. */
@@ -82,10 +103,17 @@ final class TopicProducers {
         ProducerState[] producers = topic.producers;
         int before = producers.length;
         int kept = 0;
+        List<ProducerState> early = before >= CROWD ? new ArrayList<>() : List.of();
         for (ProducerState producer : producers) {
             if (producer.hasExpired(wallMillis / 1000, nowNanos, before >= CROWD)
                     && topic.openTransactionOf(producer.id) == null) {
                 topic.forgottenThroughSeconds = Math.max(topic.forgottenThroughSeconds, producer.lastWriteSeconds());
+                // Cleave's own client, which has no digests, marks its late retries.
+                if (before >= CROWD
+                        && producer.hasDigests()
+                        && PushedOut.isRecent(producer.lastWriteSeconds(), wallMillis / 1000)) {
+                    early.add(producer);
+                }
             } else {
                 producers[kept++] = producer;
             }
@@ -93,7 +121,21 @@ final class TopicProducers {
         if (kept < before) {
             topic.producers = kept == 0 ? NONE : Arrays.copyOf(producers, kept);
         }
-        return kept < before;
+        return renewTraces(topic, early, wallMillis / 1000) || kept < before;
+    }
+
+    /** Says whether any have expired. */
+    private static boolean renewTraces(Topic topic, List<ProducerState> forgottenEarly, long wallSeconds) {
+        if (topic.rare.pushedOut() == null && forgottenEarly.isEmpty()) {
+            return false;
+        }
+        PushedOut pushedOut = Objects.requireNonNullElseGet(topic.rare.pushedOut(), PushedOut::new);
+        boolean haveExpired = pushedOut.expire(wallSeconds);
+        if (!forgottenEarly.isEmpty()) {
+            pushedOut.add(forgottenEarly);
+        }
+        topic.rare = topic.rare.withPushedOut(pushedOut.isEmpty() ? null : pushedOut);
+        return haveExpired;
     }
 
     /** Whoever may have written at these offsets has each further batch refused, until it begins anew in a later epoch. */
@@ -129,12 +171,14 @@ final class TopicProducers {
         if (slot >= 0 && producers[slot].epoch == record.producerEpoch()) {
             return producers[slot];
         }
-        if (slot < 0) {
-            slot = -slot - 1;
-            producers = Arrays.copyOf(producers, producers.length + 1);
-            System.arraycopy(producers, slot, producers, slot + 1, producers.length - 1 - slot);
-            topic.producers = producers;
+        if (slot >= 0) {
+            producers[slot] = producers[slot].inEpochOf(record);
+            return producers[slot];
         }
+        slot = -slot - 1;
+        producers = Arrays.copyOf(producers, producers.length + 1);
+        System.arraycopy(producers, slot, producers, slot + 1, producers.length - 1 - slot);
+        topic.producers = producers;
         producers[slot] = new ProducerState(record.producer(), record.producerEpoch());
         return producers[slot];
     }

@@ -1,5 +1,6 @@
 package io.cleave.core.topic;
 
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.settings.RecordAges;
 import io.cleave.core.topic.settings.RecordSizes;
 import io.cleave.core.topic.settings.TopicSettings;
@@ -48,6 +49,36 @@ public final class TopicRetention {
     }
 
     /**
+     * A deletion to the end may be one that the network has held up, and then takes more than was meant. So it can be undone until
+     * the start moves again, or somebody deletes up to an offset. Says whether anything has changed. The topic must then be written whole.
+     */
+    public static boolean delete(Topic topic, RecordDeletion deletion, int formatLevel) {
+        long start = topic.deletedBefore;
+        long offset = deletion.beforeOffset();
+        if (topic.deleteBefore(offset)) {
+            boolean isUndoable = deletion.isToTheEnd() && topic.archive == null && formatLevel >= FormatLevel.SIXTH;
+            topic.rare = topic.rare.withEmptiedFrom(isUndoable ? start : -1);
+            return true;
+        }
+        long emptiedFrom = topic.rare.emptiedFrom();
+        if (deletion.isToTheEnd() || emptiedFrom < 0 || offset <= emptiedFrom || offset > start) {
+            return false;
+        }
+        topic.rare = topic.rare.withEmptiedFrom(offset < start ? offset : -1);
+        return true;
+    }
+
+    /** Says whether the start has moved back. The topic must then be written whole. */
+    public static boolean undoEmptying(Topic topic) {
+        if (topic.rare.emptiedFrom() < 0 || topic.archive != null) {
+            return false;
+        }
+        topic.deletedBefore = topic.rare.emptiedFrom();
+        topic.rare = topic.rare.withCounters(null).withEmptiedFrom(-1);
+        return true;
+    }
+
+    /**
      * Moves the start back to the oldest record that the logs still have, if a misread size limit may have moved it. A kept topic is
      * then secured anew, as if it had just become kept. That takes an index which leads to all of its live records. Says whether the
      * start has moved. The topic must then be written whole.
@@ -57,7 +88,7 @@ public final class TopicRetention {
             return false;
         }
         topic.archive = null;
-        topic.setRareParts(null, topic.transactions());
+        topic.rare = topic.rare.withCounters(null).withEmptiedFrom(-1);
         topic.deletedBefore = 0;
         return true;
     }

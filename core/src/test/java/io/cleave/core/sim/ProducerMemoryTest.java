@@ -2,7 +2,6 @@ package io.cleave.core.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
@@ -112,6 +111,8 @@ class ProducerMemoryTest {
             long then = s.ownerOf("t").wallMillis();
             long producer = ProducerIds.issuedAt(then, -1);
             assertThat(append(s, stockBatch(producer, 0, 0, then)).outcome()).isEqualTo(Outcome.OK);
+            long renumbering = ProducerIds.issuedAt(then, 1L << 62);
+            assertThat(append(s, stockBatch(renumbering, 0, 0, then)).outcome()).isEqualTo(Outcome.OK);
             assertThat(start(s, "t", 0, 10_000)).endsWith(Outcome.TOO_MANY_PRODUCERS);
             s.world.runFor(Append.SURELY_REMEMBERED.plus(Duration.ofMinutes(2)).toNanos());
             start(s, "t", 10_000, 1);
@@ -123,11 +124,12 @@ class ProducerMemoryTest {
                             stockBatch(producer, 1, 0, then),
                             stockBatch(producer, 0, 1, then).resuming()))
                     .allMatch(retry -> append(s, retry).equals(Appended.UNPROVABLE_RETRY));
-            Appended restamped = append(s, stockBatch(producer, 1, 0, now));
-            KnownBug.stillShows(
-                    "forgotten-producer-stores-twice",
-                    () -> assertThat(restamped).isEqualTo(Appended.UNPROVABLE_RETRY));
-            assertThat(List.of(stockBatch(producer, 1, 0, now), stockBatch(ProducerIds.issuedAt(now, -1), 1, 0, then)))
+            // kafkajs stamps its retry anew, and keeps its numbers.
+            assertThat(append(s, stockBatch(producer, 0, 0, now))).isEqualTo(Appended.UNPROVABLE_RETRY);
+            assertThat(append(s, stockBatch(producer, 0, 1, now).resuming()).outcome())
+                    .isEqualTo(Outcome.OK);
+            assertThat(List.of(
+                            stockBatch(renumbering, 1, 0, now), stockBatch(ProducerIds.issuedAt(now, -1), 1, 0, then)))
                     .allMatch(fresh -> append(s, fresh).outcome() == Outcome.OK);
         });
     }
@@ -141,7 +143,7 @@ class ProducerMemoryTest {
         return s.appendAll(s.ownerOf("t"), List.of(batch)).get(0);
     }
 
-    private static void loseOwnerOf(Scenario s, String topic) {
+    static void loseOwnerOf(Scenario s, String topic) {
         NodeHost owner = s.ownerOf(topic);
         s.world.runFor(2 * World.SECOND);
         owner.crash();

@@ -2,6 +2,7 @@ package io.cleave.core.topic;
 
 import io.cleave.core.Examples;
 import io.cleave.core.bytes.ByteWriter;
+import io.cleave.core.table.FormatLevel;
 import java.io.IOException;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
@@ -14,7 +15,7 @@ class DigestExamplesTest {
         ProducerState producer = new ProducerState(7, 3);
         producer.wrote(record, 1);
         ByteWriter state = new ByteWriter(0);
-        producer.writeTo(state);
+        producer.writeTo(state, FormatLevel.FIRST);
 
         Examples examples = new Examples("digests.txt");
         examples.add(

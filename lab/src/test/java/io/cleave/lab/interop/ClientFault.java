@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -55,7 +56,8 @@ enum ClientFault implements Script {
         }
     },
 
-    LIBRDKAFKA_HAS_A_RECORD_REFUSED_WHILE_AN_ANSWER_IS_LOST("first, valid: [first, valid, valid]") {
+    LIBRDKAFKA_HAS_A_RECORD_REFUSED_WHILE_AN_ANSWER_IS_LOST(
+            "first, valid: [first, valid, valid]", "first, : [first, valid]") {
         @Override
         String play(Session session, KafkaProxy proxy, String topic) throws Exception {
             String small = session.nameBeside(topic);
@@ -74,7 +76,7 @@ enum ClientFault implements Script {
         }
     },
 
-    LIBRDKAFKA_HAS_A_RECORD_TIME_OUT("first, young: [first, old, young, young]") {
+    LIBRDKAFKA_HAS_A_RECORD_TIME_OUT("first, young: [first, old, young, young]", "first, : [first, old, young]") {
         @Override
         String play(Session session, KafkaProxy proxy, String topic) throws Exception {
             try (Program producer =
@@ -92,7 +94,7 @@ enum ClientFault implements Script {
     },
 
     /** The producer sleeps until the older batch's time is up, and only then notices that its request has timed out. */
-    JAVA_HAS_A_RECORD_TIME_OUT("[first, old, young, young]") {
+    JAVA_HAS_A_RECORD_TIME_OUT("sent: [first, old, young, young]", "UnknownServerException: [first, old, young]") {
         @Override
         String play(Session session, KafkaProxy proxy, String topic) throws Exception {
             Map<String, Object> settings = Map.of(
@@ -111,7 +113,10 @@ enum ClientFault implements Script {
                 Thread.sleep(4500);
                 answers.await();
                 producer.send(new ProducerRecord<>(topic, "young")).get();
-                return stored(session, topic).toString();
+                return "sent: " + stored(session, topic);
+            } catch (ExecutionException failed) {
+                return Objects.requireNonNull(failed.getCause()).getClass().getSimpleName() + ": "
+                        + stored(session, topic);
             }
         }
     },

@@ -1,5 +1,8 @@
 package io.cleave.lab.kafka;
 
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
+import io.cleave.lab.command.Invocation;
 import static io.cleave.lab.kafka.Calls.ask;
 import static io.cleave.lab.kafka.Calls.call;
 import static io.cleave.lab.kafka.Calls.connect;
@@ -105,6 +108,21 @@ class LateChangeIT {
             sendLate(old, Changes.retention(topic, HOUR_MS));
         }
         assertThat(retentionOf(topic)).isEqualTo(DAY_MS);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void anOperatorGetsBackWhatADeletionThatNobodyRepeatedHasHidden(Way way) throws Exception {
+        String topic = created("undone-" + way);
+        String[] undo = {"topic", "undelete", topic, "--emptied", "--bootstrap", at(way, topic).toString()};
+        append(topic);
+        admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(-1))).all().get();
+        assertThat(startOf(topic)).isPositive();
+
+        Invocation.of(undo).succeeded();
+
+        assertThat(startOf(topic)).isZero();
+        assertThat(Invocation.of(undo).output()).contains("no records came back");
     }
 
     /** No server can tell it from a healthy client's next edit. */

@@ -120,6 +120,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     private final TopicAdminApi topicAdmin;
     private final AdminApis admin;
     private final FirstTable firstTable;
+    private final FirstLevelNews firstLevelNews;
     private final CreatePartitionsApi createPartitions;
     private final TransactionApis transactions;
     private final TransactionAdminApi transactionAdmin;
@@ -205,7 +206,9 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         detours.on(directory::receive);
         context.peers().on(Directory.class, detours::receive);
         context.peers().on(Directory.class, lister::receive);
-        context.peers().on(Directory.class, new FirstLevelNews(self.id(), context.peers(), tables)::receive);
+        firstLevelNews = new FirstLevelNews(self.id(), context.peers(), tables);
+        context.peers().on(Directory.class, firstLevelNews::receive);
+        context.tables().onChange(table -> firstLevelNews.tableChanged());
         context.tables().onChange(senders::tableChanged);
         context.tables().onChange(table -> controller.tableChanged(table, senders::controllerChanged));
     }
@@ -311,9 +314,10 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
             } else if (request.api() == Api.END_TXN) {
                 request.after(turns.turnOf(request), Runnable::run, work);
             } else if (request.api().changesTopics() || request.api().changesTransactions()) {
-                request.after(turns.turnOf(request), thread, work);
+                sender.afterTelling(
+                        firstLevelNews, request, thread, () -> request.after(turns.turnOf(request), thread, work));
             } else {
-                request.on(thread, work);
+                sender.afterTelling(firstLevelNews, request, thread, () -> request.on(thread, work));
             }
         }
 

@@ -1,5 +1,7 @@
 package io.cleave.server.listing;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Multimap;
 import io.cleave.core.Clock;
 import io.cleave.core.group.GroupList;
 import io.cleave.core.group.GroupResponse.Summary;
@@ -38,6 +40,9 @@ public final class GroupShares {
     /** How often a node that needs the client to have asked the lister looks whether it has. They take a second. */
     private static final int MAX_LOOKS = 20;
 
+    /** A client that asks the lister asks this node too, at once or just after that answer. */
+    private static final Duration WAIT_FOR_TWIN = Duration.ofMillis(250);
+
     private final int self;
     private final Network network;
     private final Supplier<Table> tables;
@@ -52,6 +57,7 @@ public final class GroupShares {
     private final SharedRuns<Optional<List<Summary>>> wholeLists;
     private final OwnerCalls<Directory.GroupsListed> pages;
     private final OwnerCalls<Promise> promises;
+    private final Multimap<Long, Request> openByClient = HashMultimap.create();
     private boolean holdsPages;
 
     /** @param ownGroups asks the node for the groups that it holds. An answer also proves that the node hasn't been replaced. */
@@ -180,6 +186,7 @@ public final class GroupShares {
         private final Future<?> deadline = after(PATIENCE, () -> end(Optional.empty(), false));
         private final Table whenAsked = table();
         private int looks;
+        private boolean isExcused;
         private boolean isCounted;
         private boolean isOver;
 
@@ -187,6 +194,7 @@ public final class GroupShares {
             this.client = client;
             this.isAbandoned = isAbandoned;
             this.answer = answer;
+            openByClient.put(client, this);
         }
 
         void begin() {
@@ -229,12 +237,24 @@ public final class GroupShares {
             long joinedAt = lister == null ? 0 : lister.incarnation().joinedAt();
             ask(promises, lister, id -> new Directory.WillYouList(id, client, joinedAt), PROMISE_TIMEOUT, heard -> {
                 Promise promise = heard.orElse(Promise.NONE);
-                if (duty.isExcusedBy(promise)) {
-                    end(Optional.of(List.of()), false);
-                } else {
+                if (!duty.isExcusedBy(promise)) {
                     otherwise.accept(promise);
+                } else if (duty.hasStoodInForLister()) {
+                    isExcused = true;
+                    var unused = after(WAIT_FOR_TWIN, this::endOnceTwinsAreExcused);
+                } else {
+                    end(Optional.of(List.of()), false);
                 }
             });
+        }
+
+        /** If more requests come under one name than the lister has had, nothing says which of them it was that asked there. */
+        private void endOnceTwinsAreExcused() {
+            if (isOver || openByClient.get(client).stream().allMatch(twin -> twin.isExcused)) {
+                end(Optional.of(List.of()), false);
+            } else {
+                var unused = after(GroupGathering.RETRY_AFTER, this::endOnceTwinsAreExcused);
+            }
         }
 
         private void beginAgain() {
@@ -249,6 +269,16 @@ public final class GroupShares {
             deadline.cancel(false);
             duty.note(client, !isWhole || isAbandoned.getAsBoolean(), whenAsked);
             answer.accept(share);
+            openByClient.remove(client, this);
+            if (!isExcused) {
+                List<Request> waiting = openByClient.get(client).stream()
+                        .filter(twin -> twin.isExcused)
+                        .toList();
+                waiting.forEach(twin -> {
+                    twin.isExcused = false;
+                    wholeLists.ask(whole -> twin.end(whole, whole.isPresent()));
+                });
+            }
         }
     }
 }

@@ -162,6 +162,33 @@ class GroupSharesTest implements Clock {
         bringBack(0);
         assertWhole(share(0));
 
+        var first = ask(1);
+        var second = ask(2);
+        pass(Duration.ofMillis(200));
+        await(ask(1));
+
+        assertWhole(await(first), await(second));
+    }
+
+    @Test
+    void twinsThatBothKnowOfTheListerGetNoGroupTwice() {
+        evict(0, 1);
+        bringBack(0);
+
+        var first = List.of(ask(0), ask(1), ask(2));
+        var second = List.of(ask(1), ask(2), ask(0));
+
+        for (var shares : List.of(first, second)) {
+            assertWhole(await(shares.get(0)), await(shares.get(1)), await(shares.get(2)));
+        }
+    }
+
+    @Test
+    void norForATwinThatStallsAfterAskingTheLister() {
+        evict(0, 1);
+        bringBack(0);
+        assertWhole(share(0));
+
         int listed = joined(share(1), share(2)).size();
 
         KnownBug.stillShows("twin-shortens-group-list", () -> assertThat(listed).isEqualTo(GROUPS.size()));

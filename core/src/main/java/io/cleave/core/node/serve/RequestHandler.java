@@ -256,8 +256,9 @@ public final class RequestHandler {
                 && state.log.formatLevel() >= FormatLevel.SIXTH) {
             return Appended.without(Outcome.TOO_FAR_AHEAD);
         }
-        if (topic.mayRepeatWhatACrowdPushedOut(append, nowMillis)) {
-            return Appended.UNPROVABLE_RETRY;
+        Appended doubt = topic.doubtAfterACrowd(append, nowMillis);
+        if (doubt != null) {
+            return doubt;
         }
         if (instead == null && topic.wouldGainProducer(append) && !memory.admitsNewcomerTo(topic)) {
             instead = Appended.without(Outcome.TOO_MANY_PRODUCERS);

@@ -135,7 +135,9 @@ public final class TopicTrimmer {
         }
         state.unfed.enrol(topic);
         long offset = deletion.beforeOffset();
-        if (offset == RecordDeletion.UNDO ? undelete(topic) : topic.deleteBefore(offset)) {
+        if (offset < RecordDeletion.END
+                ? undelete(topic, offset)
+                : TopicRetention.delete(topic, deletion, state.log.formatLevel())) {
             state.unfed.letGoIfUnfed(topic);
             store.amend(topic);
         }
@@ -143,7 +145,9 @@ public final class TopicTrimmer {
     }
 
     /** A feed can't take records that lie before those it has, and would lack them without a notice. */
-    private boolean undelete(Topic topic) {
-        return topic.start() > 0 && !state.unfed.mayHavePassedOver(topic) && TopicRetention.undelete(topic);
+    private boolean undelete(Topic topic, long how) {
+        return topic.start() > 0
+                && !state.unfed.mayHavePassedOver(topic)
+                && (how == RecordDeletion.UNDO ? TopicRetention.undelete(topic) : TopicRetention.undoEmptying(topic));
     }
 }

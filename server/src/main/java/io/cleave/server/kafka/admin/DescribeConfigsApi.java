@@ -128,7 +128,7 @@ record DescribeConfigsApi(
             TopicSettings settings = found.settings();
             boolean wantsAll = wantedKeys == null || wantedKeys.isEmpty();
             for (TopicSetting setting :
-                    wantsAll ? ConfigMessages.shownFor(settings) : EnumSet.allOf(TopicSetting.class)) {
+                    wantsAll ? ConfigMessages.shownFor(settings, rules) : EnumSet.allOf(TopicSetting.class)) {
                 var config = add(setting.key(), rules.valueOf(setting, settings), ConfigMessages.typeOf(setting))
                         .setConfigSource(ConfigMessages.sourceOf(setting, settings))
                         // MirrorMaker leaves such settings out, so it makes no second carrier or feed.

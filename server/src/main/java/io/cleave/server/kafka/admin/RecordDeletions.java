@@ -68,7 +68,7 @@ public final class RecordDeletions {
                 Refusal refusal = Refusal.ofAccess(request, Permission.MANAGE, item.topic(), item.index());
                 if (refusal != null) {
                     item.refuse(refusal.error());
-                } else if (item.beforeOffset() < RecordDeletion.END && item.beforeOffset() != RecordDeletion.UNDO) {
+                } else if (!RecordDeletion.isValid(item.beforeOffset())) {
                     item.refuse(Errors.OFFSET_OUT_OF_RANGE);
                 } else {
                     item.refuse(Errors.NOT_LEADER_OR_FOLLOWER);

@@ -83,10 +83,13 @@ public final class ConfigMessages {
     }
 
     /** Descriptions of many topics stay small, since they leave out the settings that are neither given nor in force. */
-    public static Set<TopicSetting> shownFor(TopicSettings settings) {
+    public static Set<TopicSetting> shownFor(TopicSettings settings, SettingRules rules) {
         Set<TopicSetting> shown = EnumSet.range(
                 TopicSetting.RETENTION_MS,
                 settings.compacts() ? TopicSetting.MAX_COMPACTION_LAG_MS : TopicSetting.UNCLEAN_LEADER_ELECTION);
+        if (!rules.lacks(TopicSetting.MESSAGE_TIMESTAMP_AFTER_MAX_MS.key())) {
+            shown.add(TopicSetting.MESSAGE_TIMESTAMP_AFTER_MAX_MS);
+        }
         shown.addAll(settings.values().keySet());
         return shown;
     }

@@ -17,6 +17,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.protocol.types.RawTaggedField;
@@ -113,6 +114,32 @@ public final class Sender {
         if (request.api().changesTopics() && all.admins.mayConcern(number, client)) {
             queryThread.execute(() -> retireOlderAdmins(request, client));
         }
+    }
+
+    /** Runs the request's next step on the I/O thread and in its turn, once the nodes of commit 5ad369d know what they must of it. */
+    public void afterTelling(FirstLevelNews news, KafkaRequest request, Executor queryThread, Runnable step) {
+        if (gatewayClient == null
+                || namedKey.isEmpty()
+                || !FirstLevelSubjects.REQUESTS.contains(request.api())
+                || !news.isNeeded()) {
+            step.run();
+            return;
+        }
+        long key = namedKey.getAsLong();
+        long connection = gatewayClient.id;
+        long beganBy = request.lateness().attempt().beganByNanos();
+        CompletableFuture<Boolean> told = new CompletableFuture<>();
+        request.on(queryThread, () -> {
+            var unused = news.tell(new FirstLevelSubjects(request, key), connection, beganBy)
+                    .thenAccept(told::complete);
+        });
+        request.inTurnAfter(told, isHeard -> {
+            if (isHeard) {
+                step.run();
+            } else {
+                request.hangUp("a node of commit 5ad369d can't be told of its change, and hasn't been evicted");
+            }
+        });
     }
 
     static long hash(Object... parts) {

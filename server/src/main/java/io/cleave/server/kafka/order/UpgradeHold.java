@@ -30,7 +30,7 @@ final class UpgradeHold {
         List<Member> old = table.formatLevel() > FormatLevel.FIRST
                 ? List.of()
                 : table.members().stream()
-                        .filter(member -> member.info().newestFormatLevel() <= FormatLevel.FIRST && !member.isRetired())
+                        .filter(member -> isOld(member) && !member.isRetired())
                         .toList();
         String now = old.stream()
                 .filter(Member::live)
@@ -42,6 +42,10 @@ final class UpgradeHold {
         listsOldNodes = !old.isEmpty();
         endedAtNanos = ends ? OptionalLong.of(nowNanos) : endedAtNanos;
         return ends;
+    }
+
+    static boolean isOld(Member node) {
+        return node.info().newestFormatLevel() <= FormatLevel.FIRST;
     }
 
     /** Null unless an old node is live. */

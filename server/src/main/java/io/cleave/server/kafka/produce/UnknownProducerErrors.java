@@ -25,7 +25,7 @@ final class UnknownProducerErrors {
     /** No client repeats a batch after this error, and it doesn't claim that the batch is unstored. */
     static final Refusal UNPROVABLE_RETRY = new Refusal(
             Errors.UNKNOWN_SERVER_ERROR,
-            "the topic has so many producers that it has forgotten some, and records this old may be stored already."
+            "these records may be stored already: their producer has renumbered them, or a crowded topic has forgotten it."
                     + " They weren't stored now. If they are new, send them with a new producer");
 
     private static final int BATCHES_KEPT = 65_536;

@@ -113,7 +113,7 @@ public final class TopicAdminApi {
     }
 
     private static List<CreatableTopicConfigs> configsOf(TopicSettings settings, SettingRules rules) {
-        return ConfigMessages.shownFor(settings).stream()
+        return ConfigMessages.shownFor(settings, rules).stream()
                 .map(setting -> new CreatableTopicConfigs()
                         .setName(setting.key())
                         .setValue(rules.valueOf(setting, settings))

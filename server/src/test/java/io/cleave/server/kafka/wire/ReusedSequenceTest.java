@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.topic.Append;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
@@ -60,63 +61,65 @@ class ReusedSequenceTest {
         assertThat(send(1, "b", "c").errorCode()).isNotZero();
     }
 
-    /** librdkafka does this to its unanswered batches once any of its records has timed out. */
+    /** Java and librdkafka do this to the batches behind one that times out. */
     @Test
-    void aStoredBatchThatIsSentAgainUnderANewEpochIsStoredAgain() {
-        SimpleRecord record = new SimpleRecord(0, new byte[1]);
-        long first = calls.produce(MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, 0, record))
-                .baseOffset();
+    void storedBatchesThatAreRenumberedAreRefusedAndTheNextIsStored() {
+        sendIn(0, 0, 10, "expired");
+        sendIn(0, 1, 20, "a");
+        sendIn(0, 2, 30, "b");
 
-        var again = calls.produce(MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 1, 0, record));
-
-        assertThat(again.errorCode()).isZero();
-        KnownBug.stillShows(
-                "rdkafka-timeout-stores-twice",
-                () -> assertThat(again.baseOffset()).isEqualTo(first));
-        assertThat(again.baseOffset()).isEqualTo(first + 1);
-    }
-
-    /** Java's producer does this to the batches behind one that meets an error just as its delivery timeout ends. */
-    @Test
-    void aStoredBatchThatIsRenumberedAfterTheOneBeforeItExpiredIsStoredAgain() {
-        SimpleRecord record = new SimpleRecord(0, new byte[1]);
-        send(0, "expired");
-        long first = calls.produce(MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, 1, record))
-                .baseOffset();
-        assertThat(first).isEqualTo(1);
-
-        var again = calls.produce(MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 1, 0, record));
-
-        assertThat(again.errorCode()).isZero();
-        KnownBug.stillShows(
-                "java-timeout-stores-twice",
-                () -> assertThat(again.baseOffset()).isEqualTo(first));
-        assertThat(again.baseOffset()).isEqualTo(first + 1);
+        // The first refusal is lost, and each that is heard raises the epoch.
+        assertThat(List.of(sendIn(1, 0, 20, "a"), sendIn(1, 0, 20, "a"), sendIn(2, 0, 30, "b")))
+                .allMatch(answer -> answer.errorCode() == Errors.UNKNOWN_SERVER_ERROR.code());
+        assertThat(sendIn(3, 0, 30, "c").baseOffset()).isEqualTo(3);
     }
 
     /** librdkafka does the same after any final refusal, such as that of a record that is too large. */
     @Test
-    void aStoredBatchThatIsRenumberedAfterAnotherWasTooLargeIsStoredAgain() {
-        SimpleRecord record = new SimpleRecord(0, new byte[1]);
-        SimpleRecord large = new SimpleRecord(0, new byte[Append.MAX_BATCH_BYTES]);
-        long first = calls.produce(MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, 0, record))
-                .baseOffset();
-        var refused = calls.produce(MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, 1, large));
-        assertThat(refused.errorCode()).isEqualTo(Errors.MESSAGE_TOO_LARGE.code());
+    void soIsOneThatIsRenumberedAfterAnotherWasTooLarge() {
+        sendIn(0, 0, 10, "a");
+        assertThat(sendIn(0, 1, 10, "x".repeat(Append.MAX_BATCH_BYTES)).errorCode())
+                .isEqualTo(Errors.MESSAGE_TOO_LARGE.code());
 
-        var again = calls.produce(MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 1, 0, record));
+        assertThat(sendIn(1, 0, 10, "a").errorCode()).isEqualTo(Errors.UNKNOWN_SERVER_ERROR.code());
+    }
 
-        assertThat(again.errorCode()).isZero();
+    @Test
+    void anApplicationThatInsistsOnTheSameRecordHasItStored() {
+        sendIn(0, 0, 10, "a");
+        assertThat(sendIn(1, 0, 10, "a").errorCode()).isNotZero();
+
+        assertThat(sendIn(2, 0, 10, "a").baseOffset()).isEqualTo(1);
+    }
+
+    @Test
+    void equalContentsAreNewIfTheyAreStampedLater_orTheProducerHasRepeatedItselfBefore() {
+        sendIn(0, 0, 10, "ping");
+
+        assertThat(sendIn(1, 0, 11, "ping").baseOffset()).isEqualTo(1);
+        assertThat(sendIn(2, 0, 11, "ping").baseOffset()).isEqualTo(2);
+    }
+
+    /** librdkafka times each record out by itself, and makes a new batch of the rest. */
+    @Test
+    void theRestOfAStoredBatchWhoseFirstRecordHasTimedOutIsStoredAgain() {
+        sendIn(0, 0, 10, "expired", "young");
+
+        long again = sendIn(1, 0, 10, "young").baseOffset();
+
         KnownBug.stillShows(
-                "large-record-duplicates-rdkafka",
-                () -> assertThat(again.baseOffset()).isEqualTo(first));
-        assertThat(again.baseOffset()).isEqualTo(first + 1);
+                "rdkafka-timeout-stores-twice", () -> assertThat(again).isLessThan(2));
+    }
+
+    private PartitionProduceResponse sendIn(int epoch, int sequence, long timestamp, String... values) {
+        SimpleRecord[] records = Stream.of(values)
+                .map(value -> new SimpleRecord(timestamp, value.getBytes(StandardCharsets.UTF_8)))
+                .toArray(SimpleRecord[]::new);
+        return calls.produce(
+                MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) epoch, sequence, records));
     }
 
     private PartitionProduceResponse send(int sequence, String... values) {
-        SimpleRecord[] records = Stream.of(values)
-                .map(value -> new SimpleRecord(clock++, value.getBytes(StandardCharsets.UTF_8)))
-                .toArray(SimpleRecord[]::new);
-        return calls.produce(MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, sequence, records));
+        return sendIn(0, sequence, clock++, values);
     }
 }

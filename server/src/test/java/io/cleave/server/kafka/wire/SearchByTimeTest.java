@@ -2,7 +2,11 @@ package io.cleave.server.kafka.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
@@ -39,6 +43,28 @@ class SearchByTimeTest {
         assertThat(offsetAt(51)).isEqualTo(5);
         assertThat(offsetAt(71)).isEqualTo(-1);
         assertThat(offsetAt(ListOffsetsRequest.MAX_TIMESTAMP)).isEqualTo(5);
+    }
+
+    @Test
+    void everySearchGivesTheFirstRecordAtOrAfterItsTime_whateverIsStampedWrongly() {
+        Random random = new Random(1);
+        long yearsAhead = System.currentTimeMillis() + Duration.ofDays(3650).toMillis();
+        long[] stamps = LongStream.range(0, 900)
+                .map(offset -> 10 * offset + random.nextInt(40))
+                .toArray();
+        stamps[200] = 1;
+        stamps[301] = 5000;
+        stamps[700] = yearsAhead;
+        for (int first = 0; first < stamps.length; first += 3) {
+            write(Arrays.copyOfRange(stamps, first, first + 3));
+        }
+
+        LongStream.concat(random.longs(200, 0, 10_000), LongStream.of(yearsAhead, yearsAhead + 1))
+                .forEach(time -> assertThat(offsetAt(time))
+                        .isEqualTo(IntStream.range(0, stamps.length)
+                                .filter(offset -> stamps[offset] >= time)
+                                .findFirst()
+                                .orElse(-1)));
     }
 
     private void write(long... timestamps) {

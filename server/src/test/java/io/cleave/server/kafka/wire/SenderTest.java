@@ -25,6 +25,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
@@ -46,6 +49,9 @@ class SenderTest {
     private static final Address OLD_NODE = new Address("127.0.0.1", 2);
     private static final ApiMessage EDIT = new IncrementalAlterConfigsRequestData();
     private static final ApiMessage COMMIT = new OffsetCommitRequestData().setGroupId("g");
+
+    /** What that commit's own code makes of a commit by the member "m" of the group "g". */
+    private static final long SUBJECT_AT_5AD369D = -5296901214618271578L;
 
     private final Senders node = new Senders();
 
@@ -157,6 +163,46 @@ class SenderTest {
         assertThat(answers).hasSize(1);
     }
 
+    @Test
+    void aGatewayClientsFirstCommitWaitsUntilTheOldNodesHaveHeardOfIt() {
+        List<Directory.Guests> sent = new CopyOnWriteArrayList<>();
+        Table mixed = withNodeOfLevel(FormatLevel.FIRST);
+        var news = new FirstLevelNews(0, (to, message) -> sent.add((Directory.Guests) message), () -> mixed);
+        Link link = new Link(node, "cleave").actingFor(7, 1);
+
+        AtomicBoolean isServed = link.commitAfterTelling(news);
+        Directory.Guests first = sent.get(0);
+        news.receive(OLD_NODE, new Directory.Heard(first.id(), 1, 0, 99));
+        link.channel.runPendingTasks();
+        assertThat(isServed).isFalse();
+        assertThat(sent).anyMatch(copy -> copy.echo() == 99);
+        news.receive(OLD_NODE, new Directory.Heard(first.id(), 1, 0, 0));
+        link.channel.runPendingTasks();
+
+        assertThat(isServed).isTrue();
+        assertThat(first.changes()).singleElement().returns(SUBJECT_AT_5AD369D, Directory.Guests.Change::subject);
+        assertThat(link.commitAfterTelling(news)).isTrue();
+    }
+
+    /** As when an upgrade is taken back. */
+    @Test
+    void anOldNodeThatStartsLaterIsToldWhatAnotherNodeHasSeen() {
+        List<Message> sent = new CopyOnWriteArrayList<>();
+        Members members = Members.on("a");
+        var news = new FirstLevelNews(0, (to, message) -> sent.add(message), members::table);
+        var changes = List.of(new Directory.Guests.Change(1, 2, 3, 4, MINUTE));
+        long now = System.nanoTime();
+        news.receive(OLD_NODE, new Directory.Guests(5, changes, now, now, 0));
+        news.receive(OLD_NODE, new Directory.Guests(5, changes, now, now, ((Directory.Heard) sent.get(0)).echo()));
+
+        members.join(new NodeInfo(1, "b", OLD_NODE, OLD_NODE, OLD_NODE, FormatLevel.FIRST, ""));
+        news.tableChanged();
+
+        var welcome = (Directory.Guests) sent.get(2);
+        news.receive(OLD_NODE, new Directory.Heard(welcome.id(), 1, 0, 0));
+        assertThat(welcome.changes()).singleElement().matches(told -> told.subject() == 2 && told.connection() == 4);
+    }
+
     private static Table withNodeOfLevel(int level) {
         Members members = Members.on("a");
         members.join(new NodeInfo(1, "b", OLD_NODE, OLD_NODE, OLD_NODE, level, ""));
@@ -175,6 +221,7 @@ class SenderTest {
         final Sender sender;
         private final String id;
         private @Nullable KafkaRequest last;
+        private Consumer<KafkaRequest> next = KafkaRequest::answerNothing;
 
         Link(Senders server, String id) {
             this.id = id;
@@ -207,6 +254,16 @@ class SenderTest {
             return last().lateness().upgradeHold();
         }
 
+        AtomicBoolean commitAfterTelling(FirstLevelNews news) {
+            AtomicBoolean isServed = new AtomicBoolean();
+            next = request -> sender.afterTelling(news, request, Runnable::run, () -> {
+                isServed.set(true);
+                request.answerNothing();
+            });
+            send(new OffsetCommitRequestData().setGroupId("g").setMemberId("m"));
+            return isServed;
+        }
+
         boolean isServed(ApiMessage change) {
             send(change);
             return last().lateness().actUnlessLate(() -> {}) == null;
@@ -232,7 +289,7 @@ class SenderTest {
             if (request.api() == Api.API_VERSIONS) {
                 sender.hear(request);
             }
-            request.answerNothing();
+            next.accept(request);
         }
 
         @Override
