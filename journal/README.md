@@ -47,14 +47,13 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A list of groups could be short if another lister had the same name](bugs/twin-shortens-group-list.md) | partly fixed |
 | [`max.compaction.lag.ms` was overruled by the topic's size](bugs/max-lag-is-no-limit.md) | partly fixed |
 | [A commit for a deleted topic made its group skip a new topic's records](bugs/commit-reaches-new-topic.md) | open |
-| [A retry is stored twice once its topic has forgotten the producer](bugs/forgotten-producer-stores-twice.md) | partly fixed |
-| [Java's idempotent producer stores records twice when a batch fails just as its delivery timeout ends](bugs/java-timeout-stores-twice.md) | open |
+| [Java's idempotent producer stores records twice when a batch fails just as its delivery timeout ends](bugs/java-timeout-stores-twice.md) | partly fixed |
 | [A send of kafkajs's that repeats another's numbers and contents is stored only once](bugs/kafkajs-same-contents.md) | open |
 | [An older client writes to another cluster that has taken its cluster's address](bugs/kb14-another-cluster-at-the-address.md) | open |
 | [Appends wait for an owner that their client can't reach](bugs/kb25-unreachable-owner.md) | open |
-| [A record that is too large can make librdkafka's idempotent producer store other records twice](bugs/large-record-duplicates-rdkafka.md) | open |
+| [A record that is too large can make librdkafka's idempotent producer store other records twice](bugs/large-record-duplicates-rdkafka.md) | partly fixed |
 | [librdkafka's repeat of an older commit undid a confirmed one](bugs/rdkafka-repeats-older-commit.md) | partly fixed |
-| [librdkafka's idempotent producer stores records twice once any of its records has timed out](bugs/rdkafka-timeout-stores-twice.md) | open |
+| [librdkafka's idempotent producer stores records twice once any of its records has timed out](bugs/rdkafka-timeout-stores-twice.md) | partly fixed |
 | [A stock client's late change can act if nothing shows that it was given up](bugs/late-request-without-a-trace.md) | open |
 | [A librdkafka consumer that joined during a short outage read nothing for five minutes](bugs/rdkafka-consumer-stalls-after-outage.md) | partly fixed |
 | [librdkafka and kafka-python stopped for good in a tier of gateways, although one was up](bugs/gateway-tier-strands-clients.md) | partly fixed |
@@ -521,6 +520,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [One `read` of a compressed topic gave 408 MB](bugs/compressed-read-is-unbounded.md) | fixed |
 | [`cleave topic consume` failed halfway under its token's read rate](bugs/consume-fails-under-read-rate.md) | fixed |
 | [Many consumers on a slow link got nothing](bugs/crowded-link-reads-nothing.md) | fixed |
+| [A retry is stored twice once its topic has forgotten the producer](bugs/forgotten-producer-stores-twice.md) | fixed |
+| [A topic's description lacked `message.timestamp.after.max.ms`](bugs/description-lacks-timestamp-limit.md) | fixed |
 | [One record stamped in the wrong unit spoilt every search by time](bugs/future-timestamp.md) | fixed |
 | [A gateway's response exceeded a `max_bytes` that had just been lowered](bugs/gateway-exceeds-lowered-limit.md) | fixed |
 | [A large batch was never delivered while the reader's other partitions were busy](bugs/large-batch-starves.md) | fixed |

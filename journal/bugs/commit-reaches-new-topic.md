@@ -17,6 +17,9 @@ and it must store both commits or refuse both. We looked for ways to narrow that
 
 - Version 10 of the request can name a topic's id. But Kafka 4.4's consumer commits by name when it uses the group protocol that Cleave serves, as we saw in its code.
 - Batches could carry their topic's life as their leader epoch, which Java's consumer copies into its commits. A consumer that keeps running [skips the same records anyway](reader-misses-new-topic.md), and would then commit with the new life.
+  Nor has the field room for it: Java drops a negative epoch from its commits, as we saw in its code, and the others are the ring's, which a new life doesn't raise.
+- Java's fetches name the topic's id, so a connection that goes on at its old offset under the new id could be noticed. But the only answer that moves it is `OFFSET_OUT_OF_RANGE`, after which a default consumer starts at the end.
+  That skips more, and the request doesn't say what `auto.offset.reset` is.
 - A commit could be refused if it repeats the offset that the group had in the deleted topic. That would also refuse, for good, a consumer that has read as many records of the new one.
 - Forcing a rebalance would have the consumer start where `auto.offset.reset` says, which by default skips more.
 

@@ -1,10 +1,10 @@
 # A retry is stored twice once its topic has forgotten the producer
 
-Status: partly fixed.
+Status: fixed.
 
 **Who found it.** We did, by reasoning, when [topics began to forget producers](../producers.md).
 
-**Why no fix is possible.** Take two runs in which a producer's batch goes unanswered and is retried much later. In one it was stored, and in the other it wasn't. The right answers differ, so a server must remember something
+**Why some limit must stay.** Take two runs in which a producer's batch goes unanswered and is retried much later. In one it was stored, and in the other it wasn't. The right answers differ, so a server must remember something
 for each producer that has ever written, without end. Any bound on its memory makes the two runs look the same. A longer memory only moves the limit, and turns more newcomers away.
 
 Refusing in doubt is what Cleave does, and its own client then reports `UNKNOWN`. But Kafka's Java producer answers that refusal by sending the records again under a new epoch, from sequence 0, which are the bytes of a healthy producer that was idle.
@@ -19,6 +19,11 @@ That would also refuse each newcomer that writes old timestamps, so a producer's
 Remembering everybody for a day was rejected, because a topic would then take only 10,000 producers a day. `ProducerMemoryTest.noStockProducersRetryIsStoredAgainAfterACrowdHasPushedItOut` shows the fix.
 
 **What that costs.** In such a topic, a producer that is older than the forgotten writes, isn't known there, and writes timestamps as old, has those sends failed until it is made anew. Ids of one minute have 47 random bits instead of 63.
-A retry with later timestamps than its first attempt's arrival, as from kafkajs or a clock that is over a minute fast, is still stored twice. So is one without timestamps.
 
-Known issue: A topic with over 5,000 producers can store a retry twice after 10 minutes if the retry has newer timestamps than its first attempt, as kafkajs's has.
+**Retries with newer timestamps.** kafkajs stamps each attempt anew, so that rule missed it. A crowded topic now keeps eight bytes for each stock producer that it forgets, for a day: a hash of its id and epoch, and how far it had counted (`PushedOut`).
+A batch below that count is refused for good, and the next one is stored. The traces are stored from level 6 on. Below that, a move loses them.
+
+There is room for 65,536. Once older ones have had to go, a stranger whose id is as old as those is refused while it is in epoch 0. Java raises its epoch unseen, librdkafka fails one batch, and kafkajs and Sarama must be made anew.
+A Bloom filter was rejected because it would refuse healthy producers long before it was full, and a refusal of all idle producers because kafkajs never recovers from one.
+
+Such a topic takes up to 512 KiB more, in memory and whenever it is written whole. `PushedOutTest` and the test above show the fix. After a day a retry is stored again, as on Kafka.

@@ -1,6 +1,6 @@
 # Java's idempotent producer stores records twice when a batch fails just as its delivery timeout ends
 
-Status: open.
+Status: partly fixed.
 
 **Found by** an independent tester of the clients, in a recorded history and then with a script. That script was lost, so a developer found the cause in the producer's source and showed it again.
 
@@ -21,12 +21,22 @@ With it, four runs of the same kind stored none of 1.6 million records twice.
 
 **Cost.** Such a producer wrote 4.2 to 4.9 MB/s to one partition with the default batches of 16 KB, on a crowded machine. With the default timeout it wrote 10 to 11 MB/s once warm, and nothing changes for it.
 
-**Why the rest stays.** Nothing can keep an answer from being lost when the node that a producer talks to dies, or its gateway, or the link. The owner then sees a first batch of a new epoch, which names nothing of the old one,
-[as it does from librdkafka](rdkafka-timeout-stores-twice.md). It could drop a batch with the contents and timestamps of a stored one. But it doesn't know whether that one was acknowledged, and so would lose the records of an application that sends equal
-ones with timestamps of its own.
+**The second fix.** Nothing can keep an answer from being lost when the node that a producer talks to dies, or its gateway, or the link. The owner then sees a first batch of a new epoch, which names nothing of the old one.
+Storing it may repeat records, and confirming it unstored may lose an application's equal ones. The third answer had been dismissed because the client only raises its epoch again. But it also gives that batch up, which is all that is needed.
 
-**Tests.** `ImpatientProducersTest`, of which all but the last fail without the fix. `ReusedSequenceTest.aStoredBatchThatIsRenumberedAfterTheOneBeforeItExpiredIsStoredAgain` has the rest.
+So the owner refuses a new epoch's first batch for good if it has the count and digest of one of the producer's last five, and no timestamp beyond the topic's highest at that producer's last write (`LastBatches`). Two things keep healthy producers going:
 
-**On Kafka.** A real Kafka 4.4 does the same with the real client when answers are lost, as `RecordsOracleIT` [shows](../playing-against-kafka.md). So it is [documented as behaviour](../../docs/reference/client-faults.md#producers), and the tests assert it.
+- A batch is refused in one epoch only. If it comes again after that, the application has sent it anew, and a loop that insists on a record would otherwise never end.
+- A producer that has sent equal batches is exempt. Each refusal raises its epoch for all its partitions, so they could refuse each other's first batches for ever.
 
-Known issue: Java's idempotent producer stores batches twice if an earlier one fails just as `delivery.timeout.ms` ends, since it renumbers them. Keep that timeout well above the longest failover.
+**What that costs.** The send fails with `UNKNOWN_SERVER_ERROR` although its records are stored, where it succeeded and stored them twice. That application has just had another send fail.
+A stock producer takes 16 bytes more in each topic, and from level 6 on about 6 more when stored.
+
+**Why the rest stays.** For a producer that sends equal batches, take two runs. In one a batch is stored, its answer is lost, and it is renumbered. In the other the answer arrives, the epoch is raised, and an equal batch was waiting.
+The owner gets the same bytes, and only a refusal is right for both, which for such a producer needn't end. A renumbered batch also gets through if it is stamped over a minute ahead of the owner's clock, or ahead of it at all under `LogAppendTime`,
+or if the producer loses the refusal too and renumbers once more.
+
+**Tests.** `ImpatientProducersTest`, of which all but the last fail without the first fix. `ReusedSequenceTest` has the second, and marks the rest.
+In `RecordsOracleIT` the real client stores its record twice on Kafka 4.4, as it did here, and now once here.
+
+Known issue: An idempotent Java producer that sends batches with equal contents, or whose clock is fast, can store batches twice if an earlier one fails just as `delivery.timeout.ms` ends. Keep that timeout well above the longest failover.

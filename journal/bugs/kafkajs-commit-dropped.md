@@ -20,6 +20,9 @@ It works the same through a gateway. A client that doesn't wait for those answer
 Closing idle connections at the deletion wasn't built. A gateway doesn't hear of deletions, and kafkajs doesn't name itself, so other clients would lose their connections too.
 A later attempt, by reading only, found no other sign of a commit's age that kafkajs gives. It did find that [a burst could pass for such a pair](burst-passes-for-round-trip.md), which is fixed.
 
+Its fetches show nothing either, since they use another connection. In one run a commit of 1 for the old topic is held up, and the consumer fetches the new topic's first record and is still working on it when that commit arrives.
+In the other it has finished, and commits 1. The servers get the same bytes, and storing the first would skip that record if the consumer then fails.
+
 **The skip is fixed.** The commit can't be trusted, but the offset 0 is right for either life of the topic. So before kafkajs hears of the refusal, its home or gateway stores that for each partition without an offset.
 It stays when the group has emptied, and it vouches for no later commit. On real processes the next member then read the one record again, and skipped none.
 

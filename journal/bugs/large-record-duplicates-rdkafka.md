@@ -1,6 +1,6 @@
 # A record that is too large can make librdkafka's idempotent producer store other records twice
 
-Status: open.
+Status: partly fixed.
 
 **Found by** an independent tester of the clients, and then traced by a developer.
 
@@ -11,13 +11,11 @@ Its debug log shows this when one owner's answers are dropped for 5 s and anothe
 
 A real Kafka 4.4 does the same. Behind a proxy that passed the refusal on and then closed the connection, it stored the valid record twice in 3 of 3 trials, and once in both controls.
 
-**Why no fix is possible.** The large record can't be acknowledged, every final refusal raises the epoch, and sending it back until it times out [does so too](rdkafka-timeout-stores-twice.md).
+**Why the renumbering can't be prevented.** The large record can't be acknowledged, every final refusal raises the epoch, and sending it back until it times out [does so too](rdkafka-timeout-stores-twice.md).
 Holding the refusal back only moves the moment, since no node knows when the producer has had its answers from all the others.
-The owner of the valid record then gets the first batch of a new epoch, which names nothing of the old one. It gets the same bytes if its answer did arrive, and the application sends equal records with equal timestamps.
-Dropping that batch would lose acknowledged records in the second case. Refusing it makes librdkafka raise its epoch again, or stop.
 
-**Test.** `ReusedSequenceTest.aStoredBatchThatIsRenumberedAfterAnotherWasTooLargeIsStoredAgain`.
+**Fix.** The owner of the valid record [refuses the renumbered batch](java-timeout-stores-twice.md). That page has the cost, and says why the rest stays.
 
-**On Kafka.** A real Kafka 4.4 does the same, as `RecordsOracleIT` [shows](../playing-against-kafka.md). So it is [documented as behaviour](../../docs/reference/client-faults.md#producers), and the tests assert it.
+**Tests.** `ReusedSequenceTest.soIsOneThatIsRenumberedAfterAnotherWasTooLarge`. In `RecordsOracleIT` the real client stores the valid record twice on Kafka, and once here.
 
-Known issue: librdkafka's idempotent producer stores a batch twice if its answer is lost while another record is refused for good, as one that is too large is. A planned move loses no answer.
+Known issue: An idempotent librdkafka producer that sends batches with equal contents, or whose clock is fast, can store one twice if its answer is lost while another record is refused for good. A planned move loses no answer.

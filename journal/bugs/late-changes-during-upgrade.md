@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: While some nodes still run commit 5ad369d, a gateway client's commit or deletion of records that the network has held up can act at an old node, if its group or partition has moved there from an upgraded one since the client repeated it. That can hide records or make a group skip some. After that, and until the format level is 2, each failover has one change refused on each older connection, which can be a consumer's commit through a gateway. The refused change does nothing. Raise the level soon.
+Known issue: After an upgrade from commit 5ad369d, and until the format level is 2, each failover has one change refused on each older connection, which can be a consumer's commit through a gateway. The refused change does nothing. Raise the level soon.
 
 **Found by** independent testing of [the record at the owner](../ordering-at-the-owner.md), which caused it.
 
@@ -18,7 +18,19 @@ so new nodes leave news of edits and of topics' deletions unanswered. When the m
 
 **Cost.** Those changes wait for the end of the upgrade, and so do the clients of `lab/upgrade.sh` that make them. At an old node, a change that finds its topic missing times out too.
 
-**Why the rest is open.** An old node's news of a deletion of records is a hash, like that of a creation, so holding one would hold both. It tells nobody of a commit before it stores it. So an old owner can't be held for these,
-and it doesn't know what a new owner saw before it. It does refuse a direct connection from before a move. Closing the gap for gateways means running the old design's broadcast on every new node.
+**The second fix.** An old owner couldn't be held for commits and deletions of records. It tells nobody of a commit before it stores it, and its news of a deletion is a hash like that of a creation.
+It refuses a direct connection from before a move, but a gateway's client only if it has heard that the client has gone on. So at level 1 a new node now sends that news in the old build's words (`FirstLevelNews`),
+and serves the request only once every live old node has taken it. New nodes keep the last 65,536 such notes too, and the eldest gives them to each node that starts, which covers going back.
 
-**Tests.** `SenderTest` has the hold, and `LateGroupChangesTest` and `StockSimulationTest.norDoesItAtTheFirstFormatLevel` have level 1. The open part lies in the old build's code, which no test of this build runs.
+| option | why not |
+| --- | --- |
+| Move nothing from a new node to an old one | A failover and going back need that, and the coordinator may be old. |
+| Have the gateway close connections after such a move | The gateway may be old too. |
+| Tell old nodes that the topics were deleted | They would refuse every group's next commit for those topics. |
+
+At level 1, a gateway client's first commit over a connection costs two round trips to every node. If an old node is neither reachable nor evicted, the commit fails after 10 s.
+
+**Why the rest is open.** At level 1 nothing new may be stored, since the old build must be able to read every log. So an heir can't know whether a change on an older connection was repeated at the failed owner.
+Serving it let a held commit undo a rewind when that was tried, so it is refused.
+
+**Tests.** `SenderTest` has the hold and the news, with a hash that the old build's code gave. `LateGroupChangesTest` and `StockSimulationTest.norDoesItAtTheFirstFormatLevel` have level 1, and the former marks the refusal.

@@ -44,6 +44,10 @@ Refusing Metadata would close producers' connections, and a producer that is sti
 
 **On Kafka.** An unrepeated deletion to the end hides newer records on a real Kafka 4.4 too, as `RecordsOracleIT` [shows](../playing-against-kafka.md). So the rest is [documented as the clients' behaviour](../../docs/reference/client-faults.md#late-requests).
 
-It is still a broken promise. No split or move sets it off: it takes a network that holds a request along with its hang-up. An undo of deletions would only limit the harm, and wasn't built.
+It is still a broken promise. No split or move sets it off: it takes a network that holds a request along with its hang-up.
 
-Known issue: A change that the network holds up, and that its client gives up without repeating it, can act later. A deletion of records "to the end" then hides newer ones. No server can tell it from a new request. Repeat a change that has timed out, and delete up to an offset.
+**The undo.** The hidden records are still on disk, so from level 6 on a partition remembers its start from before its last deletion to the end, and `cleave topic undelete --emptied` goes back there.
+Going back to the oldest record on disk would have needed no stored number, but would have made no deletion final. A compacted or long-lived topic has no undo, since a deletion drops its archive, and keeping that would free no disk.
+`UndoneEmptyingTest` and `LateChangeIT.anOperatorGetsBackWhatADeletionThatNobodyRepeatedHasHidden` show it.
+
+Known issue: A change that the network holds up, and that its client gives up without repeating it, can act later. A deletion of records "to the end" then hides newer ones, which `cleave topic undelete --emptied` gives back unless the topic is compacted or long-lived. No server can tell it from a new request. Repeat a change that has timed out, and delete up to an offset.

@@ -48,4 +48,8 @@ which fails without the fix. They replace a test of the group's coordinator, whi
 That first commit takes a second longer, and an asynchronous one that is superseded within that second reports `REBALANCE_IN_PROGRESS`. No wait can cover every case, since a repeat has the bytes of a new commit and the client chooses its delay.
 `RepeatedCommitsTest` has a test for each of the three, which fails without it. A trial of rewinds during kills, on real processes and with the default backoff, had none undone either before or after.
 
+**Why no fix is possible for the rest.** Take any delay. In one run the consumer commits 20, which is lost with its connection before any server has seen it. It reconnects, has 5 confirmed, and librdkafka repeats 20 after that delay.
+In the other it loses some other request, reconnects, has 5 confirmed, seeks to 20 and commits that. Both count their correlation ids alike, so every server gets the same bytes at the same times. Storing 20 is wrong in the first run.
+Refusing it in both, for every delay, means that a consumer which has once reconnected can never commit again. So a guard must end at some time, and the client's backoff can be longer.
+
 Known issue: librdkafka's repeat of an older commit can undo a confirmed rewind if it comes over a second after the reconnected client's first commit, and any confirmed commit after 5 s. That takes a raised `retry.backoff.ms`, or a stall at that moment.

@@ -1,6 +1,6 @@
 # librdkafka's idempotent producer stores records twice once any of its records has timed out
 
-Status: open.
+Status: partly fixed.
 
 **Found by** an independent tester of the Kafka protocol, and then traced by a developer.
 
@@ -13,14 +13,13 @@ A node added to the number of such batches. It holds a Metadata request for up t
 `LibrdkafkaProducerTest.answersToAppendsPassAWaitingMetadataRequest…` fails without that.
 In failovers that were made to last 10 s, with the timeout at 6 s, an earlier build stored 270, 515 and 0 records twice. This one stored none twice in four.
 
-**Why no fix is possible for the rest.** An owner can die between storing a batch and answering. Take two runs in which it does. In one, librdkafka then raises its epoch and sends those records again. In the other, they had timed out, and the application sends new records with the same
-contents and timestamps. The heir sees the same bytes in both: a first batch of a new epoch, which names nothing of the old one. Dropping it loses acknowledged records in the second run, and storing it repeats them in the first.
-Refusing it only makes librdkafka raise its epoch again, or stop.
+**The second fix.** An owner can still die between storing a batch and answering. A batch that comes again whole under a new epoch [is now refused](java-timeout-stores-twice.md).
+
+**Why the rest stays.** librdkafka times each record out by itself. If the first of a stored batch has gone, the others are put into a new batch, which matches no digest. Finding those would take a comparison of single records.
+But equal records in one millisecond are common, so a match proves nothing: dropping them could lose acknowledged records, and refusing them would fail a whole new batch of a healthy producer after each such event.
 
 A real Kafka 4.4 does the same. With the timeout at 6 s and its broker paused for 7 s, it stored 1,898, 0 and 580 of about 21,000 records twice in three runs, and none after a pause of 3 s.
 
-**Test.** `ReusedSequenceTest.aStoredBatchThatIsSentAgainUnderANewEpochIsStoredAgain`.
+**Tests.** `ReusedSequenceTest.storedBatchesThatAreRenumberedAreRefusedAndTheNextIsStored`, and the real client in `RecordsOracleIT`. `theRestOfAStoredBatchWhoseFirstRecordHasTimedOutIsStoredAgain` is expected to fail.
 
-**On Kafka.** A real Kafka 4.4 does the same, as `RecordsOracleIT` [shows](../playing-against-kafka.md). So it is [documented as behaviour](../../docs/reference/client-faults.md#producers), and the tests assert it.
-
-Known issue: librdkafka's idempotent producer stores unanswered batches twice once an outage outlasts `message.timeout.ms`, since it renumbers them.
+Known issue: Once an outage outlasts `message.timeout.ms`, librdkafka's idempotent producer can store records twice if only a part of an unanswered batch has timed out. Keep that timeout well above the longest failover.

@@ -405,6 +405,9 @@ class LateGroupChangesTest {
             s.failOver(GROUPS_HASH);
             s.move(GROUPS_HASH, (s.ownerOf(GROUPS_HASH) + 1) % 5);
             assertThat(s.commit(held, member, 100)).isEqualTo(REFUSED);
+            var healthy = s.commit(next, member, 35);
+            KnownBug.stillShows(
+                    "late-changes-during-upgrade", () -> assertThat(healthy).isEqualTo(SERVED));
             assertThat(s.commit(s.gateway(1, ONE), member, 40)).isEqualTo(SERVED);
         });
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
 import io.cleave.core.group.GroupIds;
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
 import io.cleave.lab.cluster.ClusterSpec;
@@ -63,7 +64,11 @@ class FormerCoordinatorIT {
             admin.createTopics(List.of(new NewTopic(topic, 1, (short) 3))).all().get();
             try (RawClient older = client(former, LIBRDKAFKA)) {
                 stock.move(TOPIC);
-                assertThat(commit(older, topic, 6)).isEqualTo(Errors.NOT_COORDINATOR);
+                Errors first = commit(older, topic, 6);
+                KnownBug.stillShows(
+                        "rdkafka-admin-crashes-after-move",
+                        () -> assertThat(first).isEqualTo(Errors.NONE));
+                assertThat(first).isEqualTo(Errors.NOT_COORDINATOR);
                 assertThat(older.isClosedByNode()).isTrue();
             }
             admin.alterConsumerGroupOffsets(group, Map.of(Stock.partition(topic), new OffsetAndMetadata(7)))

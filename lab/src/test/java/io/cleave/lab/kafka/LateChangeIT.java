@@ -1,8 +1,5 @@
 package io.cleave.lab.kafka;
 
-import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.common.TopicPartition;
-import io.cleave.lab.command.Invocation;
 import static io.cleave.lab.kafka.Calls.ask;
 import static io.cleave.lab.kafka.Calls.call;
 import static io.cleave.lab.kafka.Calls.connect;
@@ -18,6 +15,7 @@ import io.cleave.core.ring.Address;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.lab.cluster.GatewayProcess;
 import io.cleave.lab.cluster.ServerProcess;
+import io.cleave.lab.command.Invocation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,7 +25,9 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
@@ -114,9 +114,18 @@ class LateChangeIT {
     @EnumSource
     void anOperatorGetsBackWhatADeletionThatNobodyRepeatedHasHidden(Way way) throws Exception {
         String topic = created("undone-" + way);
-        String[] undo = {"topic", "undelete", topic, "--emptied", "--bootstrap", at(way, topic).toString()};
+        String[] undo = {
+            "topic",
+            "undelete",
+            topic,
+            "--emptied",
+            "--bootstrap",
+            at(way, topic).toString()
+        };
         append(topic);
-        admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(-1))).all().get();
+        admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(-1)))
+                .all()
+                .get();
         assertThat(startOf(topic)).isPositive();
 
         Invocation.of(undo).succeeded();

@@ -93,11 +93,15 @@ class ReusedSequenceTest {
     }
 
     @Test
-    void equalContentsAreNewIfTheyAreStampedLater_orTheProducerHasRepeatedItselfBefore() {
+    void equalContentsAreNewIfTheyAreStampedLater_andFromThenOnShowNothing() {
         sendIn(0, 0, 10, "ping");
 
         assertThat(sendIn(1, 0, 11, "ping").baseOffset()).isEqualTo(1);
-        assertThat(sendIn(2, 0, 11, "ping").baseOffset()).isEqualTo(2);
+        long renumbered = sendIn(2, 0, 11, "ping").baseOffset();
+        for (String bug : List.of("java-timeout-stores-twice", "large-record-duplicates-rdkafka")) {
+            KnownBug.stillShows(bug, () -> assertThat(renumbered).isLessThan(2));
+        }
+        assertThat(renumbered).isEqualTo(2);
     }
 
     /** librdkafka times each record out by itself, and makes a new batch of the rest. */
