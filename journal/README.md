@@ -522,6 +522,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Many consumers on a slow link got nothing](bugs/crowded-link-reads-nothing.md) | fixed |
 | [A retry is stored twice once its topic has forgotten the producer](bugs/forgotten-producer-stores-twice.md) | fixed |
 | [A topic's description lacked `message.timestamp.after.max.ms`](bugs/description-lacks-timestamp-limit.md) | fixed |
+| [A growth through a gateway got `INVALID_PARTITIONS` during a kill](bugs/repeated-growth-is-refused.md) | settled |
 | [One record stamped in the wrong unit spoilt every search by time](bugs/future-timestamp.md) | fixed |
 | [A gateway's response exceeded a `max_bytes` that had just been lowered](bugs/gateway-exceeds-lowered-limit.md) | fixed |
 | [A large batch was never delivered while the reader's other partitions were busy](bugs/large-batch-starves.md) | fixed |

@@ -30,6 +30,9 @@ and serves the request only once every live old node has taken it. New nodes kee
 
 At level 1, a gateway client's first commit over a connection costs two round trips to every node. If an old node is neither reachable nor evicted, the commit fails after 10 s.
 
+**What we ran.** On a real cluster of both builds, we held a member's commit, another commit and a deletion at an old and a new gateway, through a move, a failover and a step back.
+With af9bb1b as the new build, 8 of the 18 acted. With this one none did, and the connection that had made the repeats was still served.
+
 **Why the rest is open.** At level 1 nothing new may be stored, since the old build must be able to read every log. So an heir can't know whether a change on an older connection was repeated at the failed owner.
 Serving it let a held commit undo a rewind when that was tried, so it is refused.
 
