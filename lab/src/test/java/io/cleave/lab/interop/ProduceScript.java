@@ -87,6 +87,7 @@ final class ProduceScript implements Script.Repeated {
                 Difference.of("append to an illegal name", Errors.INVALID_TOPIC_EXCEPTION),
                 Difference.of("*.logStartOffset", -1),
                 Difference.of("number other records under used numbers", Errors.OUT_OF_ORDER_SEQUENCE_NUMBER),
+                Difference.of("number a stored batch under a new epoch", Errors.UNKNOWN_SERVER_ERROR),
                 Difference.of("number a retry of the sixth last", Errors.DUPLICATE_SEQUENCE_NUMBER));
     }
 
@@ -257,12 +258,13 @@ final class ProduceScript implements Script.Repeated {
             number("a retry of the fifth last", first, producer, 0, 3, "v3");
             number("a retry of the sixth last", first, producer, 0, 2, "v2");
             number("a new epoch that doesn't begin at 0", first, producer, 1, 8, "e");
-            number("a stored batch under a new epoch", first, producer, 1, 0, "v7");
+            number("a new epoch", first, producer, 1, 0, "v8");
             number("an old epoch", first, producer, 0, 8, "e");
             number("a stranger that doesn't begin at 0", first, wire.newProducerId(), 0, 5, "f");
             var numbered =
                     MemoryRecords.withIdempotentRecords(Compression.NONE, producer, (short) 1, 1, record(0, "g"));
             append("a producer without a sequence", edited(numbered, bytes -> bytes.putInt(SEQUENCE, -1)));
+            number("a stored batch under a new epoch", first, producer, 2, 0, "v8");
         }
 
         private void number(String what, long first, long producer, int epoch, int sequence, String... values)
