@@ -116,14 +116,9 @@ final class Upstream implements ClientListener {
         lists = new TopicLists(newForwarder(), tier::brokerFor, responses, this::onQueryThread, shared.listThread());
         appendEngine.stepSoon();
         queryEngine.stepSoon();
-<<<<<<< HEAD
         shared.queryThread()
                 .schedule(Bugs.guarded(this::warnIfNoRing), CONTACT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-        if (!shared.isInNode()) {
-=======
-        shared.queryThread().schedule(this::warnIfNoRing, CONTACT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         if (!shared.isInNode() && token != null) {
->>>>>>> fix-homes
             announceUntilClosed();
         }
     }

@@ -15,6 +15,7 @@ import io.cleave.core.ring.Address;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.lab.cluster.GatewayProcess;
 import io.cleave.lab.cluster.ServerProcess;
+import io.cleave.lab.command.Invocation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,7 +25,9 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
@@ -105,6 +108,30 @@ class LateChangeIT {
             sendLate(old, Changes.retention(topic, HOUR_MS));
         }
         assertThat(retentionOf(topic)).isEqualTo(DAY_MS);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void anOperatorGetsBackWhatADeletionThatNobodyRepeatedHasHidden(Way way) throws Exception {
+        String topic = created("undone-" + way);
+        String[] undo = {
+            "topic",
+            "undelete",
+            topic,
+            "--emptied",
+            "--bootstrap",
+            at(way, topic).toString()
+        };
+        append(topic);
+        admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(-1)))
+                .all()
+                .get();
+        assertThat(startOf(topic)).isPositive();
+
+        Invocation.of(undo).succeeded();
+
+        assertThat(startOf(topic)).isZero();
+        assertThat(Invocation.of(undo).output()).contains("no records came back");
     }
 
     /** No server can tell it from a healthy client's next edit. */

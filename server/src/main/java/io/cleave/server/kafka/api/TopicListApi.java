@@ -258,27 +258,17 @@ public final class TopicListApi {
             this.page = page;
         }
 
-<<<<<<< HEAD
-        private SharedResponse responseWith(Optional<NodeInfo> home) {
-            if (response == null || !home.equals(homeInResponse)) {
-                homeInResponse = home;
-                response = new SharedResponse(() -> describe(home, List.of()));
-=======
         private SharedResponse responseWith(ShownLeaders leaders) {
             if (response == null || !leaders.equals(leadersInResponse)) {
                 leadersInResponse = leaders;
-                response = new SharedResponse(() -> new ClusterMetadata(self, table, leaders)
-                        .describe(page.topics().stream()
-                                .map(ClusterMetadata.Entry::of)
-                                .toList()));
->>>>>>> fix-homes
+                response = new SharedResponse(() -> describe(leaders, List.of()));
             }
             return response;
         }
 
-        private MetadataResponseData describe(Optional<NodeInfo> home, List<TopicInfo> members) {
+        private MetadataResponseData describe(ShownLeaders leaders, List<TopicInfo> members) {
             Set<String> added = members.stream().map(TopicInfo::name).collect(Collectors.toSet());
-            return new ClusterMetadata(self, table, home)
+            return new ClusterMetadata(self, table, leaders)
                     .describe(Stream.concat(
                                     page.topics().stream().filter(topic -> !added.contains(topic.name())),
                                     members.stream())
@@ -336,14 +326,10 @@ public final class TopicListApi {
         private void answer(KafkaRequest asker, List<TopicInfo> members) {
             if (asker.equals(blocked)) {
                 blocked = null;
-<<<<<<< HEAD
                 asker.guarded(() -> asker.answer(
                         members.isEmpty()
-                                ? responseWith(asker.home())
-                                : new SharedResponse(() -> describe(asker.home(), members))));
-=======
-                asker.guarded(() -> asker.answer(responseWith(asker.leaders())));
->>>>>>> fix-homes
+                                ? responseWith(asker.leaders())
+                                : new SharedResponse(() -> describe(asker.leaders(), members))));
                 // By way of the connection's thread, which has charged the budget for the answer by then.
                 asker.onIoThread(() -> thread.execute(this::next));
             }
@@ -372,10 +358,10 @@ public final class TopicListApi {
         }
     }
 
-    /** So that the list is encoded only once for each version and home. */
+    /** So that the list is encoded only once for each version and leaders. */
     private static Queue<KafkaRequest> byVersion() {
         return new PriorityQueue<>(Comparator.comparingInt(KafkaRequest::version)
-                .thenComparingInt(asker -> asker.home().map(NodeInfo::id).orElse(-1)));
+                .thenComparingInt(asker -> asker.leaders().map(NodeInfo::id).orElse(-1)));
     }
 
     /** Rests as long as the listing took, or clients that ask without a pause would keep a core busy. */
