@@ -1,5 +1,6 @@
 package io.cleave.core.topic;
 
+import java.util.function.Predicate;
 import io.cleave.core.Futures;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.MalformedException;
@@ -31,7 +32,7 @@ record IndexedView(
     private static final int MAX_BATCHES_PER_READ = 2048;
     private static final int SMALL_BATCH_BYTES = 256;
 
-    private record Found(AppendRecord header, StoredBatch batch) {}
+    record Found(AppendRecord header, StoredBatch batch) {}
 
     private record Sought(long offset, long records, int batches) {}
 
@@ -40,7 +41,11 @@ record IndexedView(
         if (deletedBefore == end) {
             return CompletableFuture.completedFuture(end);
         }
-        return startUnder(logs, logs::firstLeft, deletedBefore);
+        // What a lost node led to hasn't expired, as far as anybody can tell.
+        return startBy(new StartFinder(logs::firstLeft, deletedBefore, (pointer, until) -> childrenOf(logs, pointer, until)
+                .exceptionallyCompose(failure -> LostEntryException.caused(failure)
+                        ? CompletableFuture.completedFuture(List.of())
+                        : CompletableFuture.failedFuture(failure))), deletedBefore);
     }
 
     @Override
@@ -50,8 +55,11 @@ record IndexedView(
 
     /** Where it would start, at {@code from} or later, if each log began at the given entry. */
     CompletableFuture<Long> startUnder(LogReader logs, LongFunction<CompletableFuture<Long>> firstKept, long from) {
-        return new StartFinder(firstKept, from, (pointer, until) -> childrenOf(logs, pointer, until))
-                .find(Pointer.readAll(new ByteReader(edge)), end)
+        return startBy(new StartFinder(firstKept, from, (pointer, until) -> childrenOf(logs, pointer, until)), from);
+    }
+
+    private CompletableFuture<Long> startBy(StartFinder finder, long from) {
+        return finder.find(Pointer.readAll(new ByteReader(edge)), end)
                 .thenApply(kept -> Math.max(kept, from));
     }
 
@@ -65,6 +73,16 @@ record IndexedView(
                 .thenCompose(places -> BatchPass.read(
                         logs, List.of(new BatchPass.Run(places, bytesPerRecord, planned, batches)), planned))
                 .thenCompose(done -> batches.result());
+    }
+
+    @Override
+    public CompletableFuture<List<StoredBatch>> readWhatIsLeft(LogReader logs, long offset, int maxBytes) {
+        return read(logs, offset, maxBytes)
+                .exceptionallyCompose(failure -> LostEntryException.caused(failure)
+                        ? new SurvivingBatches(this, logs)
+                                .firstFrom(offset)
+                                .thenCompose(next -> read(logs, next.map(found -> found.batch().offset()).orElse(end), maxBytes))
+                        : CompletableFuture.failedFuture(failure));
     }
 
     @Override
@@ -86,14 +104,14 @@ record IndexedView(
         return start(logs)
                 .thenCompose(start -> start == end
                         ? CompletableFuture.completedFuture(Optional.empty())
-                        : search(logs, timestamp, start, end - 1).thenApply(Optional::of));
+                        : search(logs, timestamp, start, end - 1).thenApply(Optional::of)
+   .exceptionallyCompose(failure -> LostEntryException.caused(failure) ? new SurvivingBatches(this, logs).firstAtOrAfter(timestamp, start, end) : CompletableFuture.failedFuture(failure)));
     }
 
     CompletableFuture<StoredBatch> search(LogReader logs, long timestamp, long low, long high) {
         expect(low <= high);
         long middle = (low + high) >>> 1;
-        return descend(logs, Pointer.readAll(new ByteReader(edge)), end, new Sought(middle, 1, 1))
-                .thenCompose(batches -> readBatch(logs, batches.get(0)))
+        return batchAt(logs, middle)
                 .thenCompose(found -> {
                     long first = found.header().offset();
                     expect(first <= middle && middle - first < found.header().records());
@@ -104,6 +122,31 @@ record IndexedView(
                             ? CompletableFuture.completedFuture(found.batch())
                             : search(logs, timestamp, low, first);
                 });
+    }
+
+    CompletableFuture<Found> batchAt(LogReader logs, long offset) {
+        return descend(logs, Pointer.readAll(new ByteReader(edge)), end, new Sought(offset, 1, 1))
+                .thenCompose(batches -> readBatch(logs, batches.get(0)));
+    }
+
+    /** For an offset that can't be read: where the batch ends, or the node of the index, that is lost. */
+    CompletableFuture<Long> endOfLoss(LogReader logs, long offset, Predicate<Throwable> isLoss) {
+        return endOfLoss(logs, Pointer.readAll(new ByteReader(edge)), end(), offset, isLoss);
+    }
+
+    private CompletableFuture<Long> endOfLoss(
+            LogReader logs, List<Pointer> pointers, long end, long offset, Predicate<Throwable> isLoss) {
+        Pointer last = pointers.get(pointers.size() - 1);
+        if (last.offset() > offset) {
+            return endOfLoss(logs, pointers.subList(0, pointers.size() - 1), last.offset(), offset, isLoss);
+        }
+        return last.level() == 0
+                ? CompletableFuture.completedFuture(end)
+                : childrenOf(logs, last, end)
+                        .thenCompose(children -> endOfLoss(logs, children, end, offset, isLoss))
+                        .exceptionallyCompose(failure -> isLoss.test(failure)
+                                ? CompletableFuture.completedFuture(end)
+                                : CompletableFuture.failedFuture(failure));
     }
 
     /** Reads one level of the tree at a time. What the pointers lead to stops at {@code limit}. */

@@ -151,22 +151,7 @@ public final class KeptView implements TopicView {
 
     /** For an offset of the tail that can't be read: where the batch ends, or the node of the index, that is lost. */
     public CompletableFuture<Long> endOfLoss(LogReader logs, long offset, Predicate<Throwable> isLoss) {
-        return endOfLoss(logs, Pointer.readAll(new ByteReader(tail.edge())), end(), offset, isLoss);
-    }
-
-    private CompletableFuture<Long> endOfLoss(
-            LogReader logs, List<Pointer> pointers, long end, long offset, Predicate<Throwable> isLoss) {
-        Pointer last = pointers.get(pointers.size() - 1);
-        if (last.offset() > offset) {
-            return endOfLoss(logs, pointers.subList(0, pointers.size() - 1), last.offset(), offset, isLoss);
-        }
-        return last.level() == 0
-                ? CompletableFuture.completedFuture(end)
-                : tail.childrenOf(logs, last, end)
-                        .thenCompose(children -> endOfLoss(logs, children, end, offset, isLoss))
-                        .exceptionallyCompose(failure -> isLoss.test(failure)
-                                ? CompletableFuture.completedFuture(end)
-                                : CompletableFuture.failedFuture(failure));
+        return tail.endOfLoss(logs, offset, isLoss);
     }
 
     private CompletableFuture<Optional<StoredBatch>> firstOfTail(LogReader logs, long timestamp) {

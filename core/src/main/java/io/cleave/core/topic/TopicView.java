@@ -66,6 +66,14 @@ public interface TopicView {
     CompletableFuture<List<StoredBatch>> read(LogReader logs, long offset, int maxBytes);
 
     /**
+     * As {@link #read}, but an ordinary topic goes on after records that an operator has given up. It gives nothing if none is left
+     * after them. A kept topic's are written off by its owner instead.
+     */
+    default CompletableFuture<List<StoredBatch>> readWhatIsLeft(LogReader logs, long offset, int maxBytes) {
+        return read(logs, offset, maxBytes);
+    }
+
+    /**
      * Where the batches lie that hold so many records from {@code offset} on, for a {@link BatchPass}. There may be fewer, and
      * are about {@code maxBatches} at most. If there are none, only {@link #read} can give what is there. It fails as that does.
      */

@@ -119,6 +119,31 @@ class TopicStartTest {
     }
 
     @Test
+    void readersAndSearchesByTimeGoOnAfterRecordsThatWereGivenUp() {
+        append(1, 5);
+        append(0, 995);
+        // Whole nodes, since no search finds their batches here.
+        for (int[] lost : new int[][] {{256, 512}, {16, 32}, {300, 303}, {992, 1000}}) {
+            lostFrom = batches.get(lost[0]).entry();
+            lostTo = lostFrom + lost[1] - lost[0];
+            for (int offset = 0; offset < 1000; offset++) {
+                long next = offset >= lost[0] ? Math.max(offset, lost[1]) : offset;
+                assertThat(topic.view().readWhatIsLeft(reader, offset, 1).join().stream().map(StoredBatch::offset).findFirst().orElse(1000L)).isEqualTo(next);
+                assertThat(topic.view().firstAtOrAfter(reader, offset + 1).join().map(StoredBatch::offset).orElse(1000L)).isEqualTo(next);
+            }
+        }
+    }
+
+    @Test
+    void aLostNodeWithNothingLeftBelowItHidesNoStart() {
+        append(1, 5);
+        append(0, 995);
+        lostTo = 300;
+
+        assertThat(topic.view().start(reader).join()).isZero();
+    }
+
+    @Test
     void findingTheStartTakesAReadForEachLevelAndNoneIfNothingHasExpired() {
         append(0, 5000);
         assertThat(topic.view().start(reader).join()).isZero();
@@ -146,10 +171,12 @@ class TopicStartTest {
         for (int i = 0; i < count; i++) {
             batches.add(new RecordPosition(logId, log.entriesCut(), 0));
             topic.store(
-                    new Append(topic.name(), topic.hash(), Append.NO_PRODUCER, 0, 0, 1, 1, ByteBuffer.allocate(8)),
+                    new Append(topic.name(), topic.hash(), Append.NO_PRODUCER, 0, 0, 1, batches.size(), ByteBuffer.allocate(8)),
                     log,
                     0);
             log.flushEntry();
         }
     }
+
+
 }

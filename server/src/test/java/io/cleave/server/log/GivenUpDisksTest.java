@@ -1,5 +1,8 @@
 package io.cleave.server.log;
 
+import io.cleave.server.log.chain.Ledger;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -51,6 +54,45 @@ class GivenUpDisksTest {
             cluster.members.retire(1).acceptLoss(1);
             assertThatThrownBy(() -> cluster.newLogs().readEntry(log.id, 1).join())
                     .hasCauseInstanceOf(LostEntryException.class);
+        }
+    }
+
+    @Test
+    void whatIsLeftOfALedgerGetsThreeCopiesSoThatItsLastHolderCanBeDrained(@TempDir Path folder) throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            cluster.members.atNewestLevel();
+            WrittenLog log = cluster.write(0).save(ENTRIES);
+            log.abandon();
+            cluster.newLogs().close(log.id).join();
+            List<Long> left = List.of(0L, 1L, 5L, 7L);
+            giveUpAllDisks(cluster);
+            left.forEach(entry -> cluster.storeCopy(2, log, entry));
+            cluster.addNodes(1);
+            cluster.members.drain(2).acceptLoss(2);
+
+            cluster.repairing(0);
+
+            LogCluster.eventually()
+                    .untilAsserted(() -> assertThat(cluster.copyProblems(log)).isEmpty());
+            cluster.stop(2);
+            cluster.members.retire(2);
+            BookieLogs logs = cluster.newLogs();
+            for (long entry = 0; entry < ENTRIES; entry++) {
+                CompletableFuture<byte[]> read = logs.readEntry(log.id, entry);
+                if (left.contains(entry)) {
+                    assertThat(read.join()).isEqualTo(log.entry(entry));
+                } else {
+                    assertThatThrownBy(read::join).hasCauseInstanceOf(LostEntryException.class);
+                }
+            }
+            assertThat(logs.soundEntries(log.id).join()).isEqualTo(new SoundEntries(ENTRIES, ENTRIES));
+
+            Ledger repaired = cluster.lastLedger(log);
+            cluster.restartEmpty(1);
+            assertThat(cluster.copyProblems(log)).isNotEmpty();
+            LogCluster.eventually()
+                    .untilAsserted(() -> assertThat(cluster.copyProblems(log)).isEmpty());
+            assertThat(cluster.newBookies().read(1, repaired.id(), 7).join().has()).isTrue();
         }
     }
 

@@ -1,5 +1,7 @@
 package io.cleave.server.log;
 
+import io.cleave.server.log.builtin.wire.Envelope;
+import io.cleave.server.log.retention.CopyReport;
 import io.cleave.core.format.Formats;
 import io.cleave.core.log.BackupMark;
 import io.cleave.core.log.Logs;
@@ -249,6 +251,20 @@ public final class LogCluster implements AutoCloseable {
     public Ledger lastLedger(WrittenLog log) {
         List<Ledger> ledgers = chain(log).ledgers();
         return ledgers.get(ledgers.size() - 1);
+    }
+
+    /** What the status would say of the log's copies. */
+    public List<String> copyProblems(WrittenLog log) {
+        return CopyReport.of(chain(log).ledgers(), members.table()).problems();
+    }
+
+    /** As repair does. */
+    public void storeCopy(int node, WrittenLog log, long entry) {
+        long ledger = chain(log).holding(entry).get(0).id();
+        Bookies bookies = newBookies();
+        eventually()
+                .until(() -> bookies.restore(node, ledger, entry, Envelope.Watermarks.NONE, log.entry(entry), false)
+                        .join());
     }
 
     public void stop(int node) throws IOException {

@@ -1,5 +1,7 @@
 package io.cleave.server.log;
 
+import java.util.stream.LongStream;
+import io.cleave.server.log.builtin.BookieLogs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.knownbugs.KnownBug;
@@ -146,14 +148,59 @@ class ReclaimedLedgerTest {
             }
             long restoredAt = cluster.members.beginEpoch().table().version();
             cluster.restartEmpty(0);
-            Throwable failure =
-                    read(cluster, log, restoredAt).handle((entry, why) -> why).join();
-
-            assertThat(failure).isNotNull();
-            KnownBug.stillShows(
-                    "replaced-disk-blocks-restored-readers",
-                    () -> assertThat(failure).isInstanceOf(ReclaimedEntryException.class));
+            checkFails(read(cluster, log, restoredAt), ReclaimedEntryException.class);
         }
+    }
+
+    /** Disks delete in their own time, so one may still have an entry that is older than those which all have deleted. */
+    @Test
+    void repairFindsWhatHasExpiredBehindEntriesThatAreLeft(@TempDir Path folder) throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = expiredEverywhere(cluster);
+            cluster.restartEmpty(0);
+            LongStream.range(0, 3).forEach(entry -> cluster.storeCopy(0, log, entry));
+
+            BookieLogs logs = cluster.repairing(0);
+
+            LogCluster.eventually()
+                    .untilAsserted(() -> assertThat(logs.firstLeft(log.id).join()).isEqualTo(10));
+            LogCluster.eventually()
+                    .untilAsserted(() -> assertThat(cluster.copyProblems(log)).isEmpty());
+            checkFails(logs.readEntry(log.id, 3), ReclaimedEntryException.class);
+            log.checkReadable(logs, 3);
+        }
+    }
+
+    @Test
+    void twoReplacedDisksMayHaveTakenTheLedgerSoTheStatusAsksForThem(@TempDir Path folder) throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = expiredEverywhere(cluster);
+            cluster.restartEmpty(0);
+            cluster.restartEmpty(1);
+            cluster.restart(2);
+
+            BookieLogs logs = cluster.repairing(0);
+
+            LogCluster.eventually()
+                    .untilAsserted(() -> assertThat(cluster.copyProblems(log))
+                            .anyMatch(problem -> problem.contains("'cleave node accept-loss 0 1'")));
+            cluster.members.acceptLoss(0).acceptLoss(1);
+            LogCluster.eventually()
+                    .untilAsserted(() -> assertThat(cluster.copyProblems(log)).isEmpty());
+            checkFails(logs.readEntry(log.id, 3), LostEntryException.class);
+        }
+    }
+
+    private static WrittenLog expiredEverywhere(LogCluster cluster) throws IOException {
+        WrittenLog log = cluster.write(0).save(10);
+        cluster.newLogs().close(log.id).join();
+        for (int node = 0; node < 3; node++) {
+            cluster.restart(node);
+            cluster.bookie(node).bookie().delete(cluster.lastLedger(log).id());
+        }
+        cluster.chainsRestoredAt(
+                cluster.members.atNewestLevel().beginEpoch().table().version());
+        return log;
     }
 
     private record WithoutFront(long entries, Exception failure) implements LogReader {

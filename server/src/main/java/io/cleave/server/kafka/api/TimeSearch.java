@@ -69,6 +69,6 @@ final class TimeSearch {
         examineInTurn(
                 batches.size() > 1
                         ? CompletableFuture.completedFuture(batches.subList(1, batches.size()))
-                        : view.read(logs, batch.offset() + batch.records(), BYTES_PER_READ));
+                        : view.readWhatIsLeft(logs, batch.offset() + batch.records(), BYTES_PER_READ));
     }
 }

@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.fetch;
 
+import io.cleave.server.kafka.common.KafkaBatchFormat;
 import io.cleave.core.load.Delivery;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.topic.Abort;
@@ -240,7 +241,10 @@ final class PollResult {
      */
     private CompletableFuture<List<StoredBatch>> copyFrom(long from, LogReader logs, int bytes) {
         long end = end();
-        return Objects.requireNonNull(view).read(logs, from, bytes).thenCompose(read -> {
+        return Objects.requireNonNull(view).readWhatIsLeft(logs, from, bytes).thenCompose(read -> {
+            if (read.isEmpty() && from < end) {
+                return CompletableFuture.completedFuture(List.of(new KafkaBatchFormat().empty(end - 1)));
+            }
             List<StoredBatch> useful = read.stream()
                     .filter(batch -> batch.end() >= end || !Batches.hasNoRecords(ByteBuffer.wrap(batch.batch())))
                     .toList();

@@ -64,6 +64,7 @@ final class RecordReader {
     private final int maxBytes;
     private final long startedAtNanos;
     private final List<PollResult> expired = new ArrayList<>();
+private final List<PollResult> atALoss = new ArrayList<>();
 
     private volatile long awaitedFromNanos;
     private long locatedAtNanos;
@@ -75,6 +76,7 @@ final class RecordReader {
     private long wastedBytes;
     private int lateFailures;
     private boolean full;
+ private boolean mayPassLosses = true;
 
     RecordReader(LogReader logs, Clock clock, Executor thread, FetchedBytes memory, int maxBytes) {
         this.logs = logs;
@@ -147,7 +149,7 @@ final class RecordReader {
             all = all.thenCompose(before -> takeTurn(
                     turn.getKey(), turn.getValue(), leavesRoom ? keptBytes + (maxBytes - keptBytes) / part : maxBytes));
         }
-        return all.thenCompose(read -> findAborts(backlogs))
+        return all.thenCompose(read -> readPastLosses()).thenCompose(read -> findAborts(backlogs))
                 .thenCompose(read -> after(
                         allOf(expired.stream()
                                 .map(topic -> topic.findStart(logs))
@@ -168,6 +170,14 @@ final class RecordReader {
             }
         }
         return longest;
+    }
+
+    /** One batch takes each of these readers past the records that were given up. */
+    private CompletableFuture<Void> readPastLosses() {
+        synchronized (this) { mayPassLosses = false; }
+ return atALoss.isEmpty()
+                ? DONE
+                : after(allOf(atALoss.stream().map(topic -> new Taker(topic).copy(1)).toList()), () -> DONE);
     }
 
     private CompletableFuture<Void> findAborts(List<PollResult> topics) {
@@ -287,12 +297,14 @@ final class RecordReader {
         private final PollResult topic;
         private long expectedBytes;
         private boolean closed;
+ 
 
         Taker(PollResult topic) {
             this.topic = topic;
         }
 
         CompletableFuture<Boolean> copy(int bytes) {
+ 
             return topic.copy(logs, bytes)
                     .thenApply(batches -> {
                         for (StoredBatch stored : batches) {
@@ -331,7 +343,11 @@ final class RecordReader {
                         // After a restore it may have expired, which the topic's start shows.
                         expired.add(topic);
                     }
-                    topic.unreadable();
+                    if (LostEntryException.caused(cause) && !topic.hasRecords() && mayPassLosses) {
+                        atALoss.add(topic);
+                    } else {
+                        topic.unreadable();
+                    }
                     full |= isLate() && ++lateFailures >= LATE_FAILURES;
                 }
                 return !full;

@@ -84,7 +84,7 @@ final class CopyCounter {
                             + " BookKeeper's auto-recovery restores them, if it runs and has a bookie to spare")
                     .formatted(shortLedgers, ledgers.size(), fewest));
         }
-        return new CopyReport(ledgers.size(), shortLedgers, shortEntries, fewest, 0, List.of(), draining, problems, 0);
+        return new CopyReport(ledgers.size(), shortLedgers, shortEntries, fewest, 0, List.of(), draining, problems, 0, List.of());
     }
 
     private CompletableFuture<Integer> copiesOf(Ledger ledger, Set<BookieId> running) {
@@ -117,7 +117,7 @@ final class CopyCounter {
         String problem = ("no BookKeeper cluster answers at %s, so copies can't be counted."
                         + " Until one does, no ledger is begun, closed or moved off a failed bookie")
                 .formatted(client.uri());
-        return new CopyReport(ledgers, 0, 0, 0, 0, List.of(), draining, List.of(problem), 0);
+        return new CopyReport(ledgers, 0, 0, 0, 0, List.of(), draining, List.of(problem), 0, List.of());
     }
 
     private static void onNewThread(Runnable task) {

@@ -25,7 +25,7 @@ record LogDamage(ChainStore chains, Supplier<Table> tables, LogReader logs) {
                         new IOException("it isn't known yet what is left of the log of " + Incarnation.ofLog(logId)));
             }
             long writtenOffTo = chain.ledgers().stream()
-                    .filter(ledger -> ledger.isWrittenOff(table) && !ledger.hasWholeCopyInReach(table))
+                    .filter(ledger -> isTouched(ledger, table) && !ledger.hasWholeCopyInReach(table))
                     .mapToLong(Ledger::end)
                     .reduce(chain.firstKept(), Math::max);
             return reclaimedTo(logId, chain.ledgers())
@@ -41,8 +41,12 @@ record LogDamage(ChainStore chains, Supplier<Table> tables, LogReader logs) {
         Chain chain = chains.remembered(logId);
         return Losses.acceptedDuring(Incarnation.ofLog(logId), table) > 0
                 && chain.ledger(chain.lastLedgerId())
-                        .map(last -> last.isWrittenOff(table))
+                        .map(last -> isTouched(last, table))
                         .orElse(true);
+    }
+
+    private static boolean isTouched(Ledger ledger, Table table) {
+        return ledger.isWrittenOff(table) || !ledger.holes().isEmpty();
     }
 
     /** A history that a restore gave up has reclaimed each log from its front, so the first entry that is left ends the search. */

@@ -185,12 +185,17 @@ public record Chain(
         return found;
     }
 
+    public Optional<Holes.Run> holeAt(long entry) {
+        return holding(entry).stream().flatMap(ledger -> ledger.holes().at(entry).stream()).findFirst();
+    }
+
     private long neededFrom(boolean mayBeReplayed, long released) {
         return mayBeReplayed ? Math.min(replayFrom, released) : released;
     }
 
+    /** A hole counts as a copy, and takes less room than one. */
     private int copyCount() {
-        return ledgers.stream().mapToInt(ledger -> ledger.copies().size()).sum();
+        return ledgers.stream().mapToInt(ledger -> ledger.copies().size() + ledger.holes().runs().size()).sum();
     }
 
     private List<Ledger> replaceOpen(List<Ledger> replacements) {

@@ -30,7 +30,8 @@ public record Ledger(
         long ageMs,
         long externalId,
         StoreMoment beganAt,
-        StoreMoment endedAt) {
+        StoreMoment endedAt,
+        Holes holes) {
     public static final long UNKNOWN = -1;
     public static final int COPIES = 3;
     public static final int SERIALS = 1 << 15;
@@ -44,7 +45,7 @@ public record Ledger(
     }
 
     public Ledger(long id, long first, long end, List<Copy> copies, long ageMs, long externalId) {
-        this(id, first, end, copies, ageMs, externalId, StoreMoment.UNKNOWN, StoreMoment.UNKNOWN);
+        this(id, first, end, copies, ageMs, externalId, StoreMoment.UNKNOWN, StoreMoment.UNKNOWN, Holes.NONE);
     }
 
     /**
@@ -72,7 +73,7 @@ public record Ledger(
 
     /** This open ledger, on other nodes than the chain has it on. */
     public Ledger foundOn(List<Integer> ensemble) {
-        return new Ledger(id, first, end, on(id, ensemble).copies, ageMs, externalId, beganAt, endedAt);
+        return new Ledger(id, first, end, on(id, ensemble).copies, ageMs, externalId, beganAt, endedAt, holes);
     }
 
     /** Binds a new ledger to the disks that its nodes have now. */
@@ -104,7 +105,7 @@ public record Ledger(
     }
 
     private Ledger withEachCopy(UnaryOperator<Copy> change) {
-        return new Ledger(id, first, end, copies.stream().map(change).toList(), ageMs, externalId, beganAt, endedAt);
+        return new Ledger(id, first, end, copies.stream().map(change).toList(), ageMs, externalId, beganAt, endedAt, holes);
     }
 
     /** Two, except in a cluster of one node. */
@@ -133,7 +134,7 @@ public record Ledger(
     }
 
     public Ledger startingAt(long entry) {
-        return new Ledger(id, entry, end, copies, ageMs, externalId, beganAt, endedAt);
+        return new Ledger(id, entry, end, copies, ageMs, externalId, beganAt, endedAt, holes);
     }
 
     /** Takes, for each place in the ensemble, the entry below which that bookie is known to have everything. */
@@ -143,15 +144,19 @@ public record Ledger(
             long whole = Math.max(first, Math.min(entry, wholeAt.applyAsLong(known.size())));
             known.add(new Copy(copy.node(), whole, copy.asOf(), 0, copy.disk()));
         }
-        return new Ledger(id, first, entry, List.copyOf(known), 0, externalId, beganAt, endedAt);
+        return new Ledger(id, first, entry, List.copyOf(known), 0, externalId, beganAt, endedAt, holes);
+    }
+
+    public Ledger withHole(Holes.Run gone) {
+        return new Ledger(id, first, end, copies, ageMs, externalId, beganAt, endedAt, holes.with(gone));
     }
 
     public Ledger withEnding(StoreMoment moment) {
-        return new Ledger(id, first, end, copies, ageMs, externalId, beganAt, moment);
+        return new Ledger(id, first, end, copies, ageMs, externalId, beganAt, moment, holes);
     }
 
     public Ledger withBeginning(StoreMoment moment) {
-        return new Ledger(id, first, end, copies, ageMs, externalId, moment, endedAt);
+        return new Ledger(id, first, end, copies, ageMs, externalId, moment, endedAt, holes);
     }
 
     /** Of an ended ledger, without the entries before this one. */
@@ -159,13 +164,13 @@ public record Ledger(
         List<Copy> shorter = copies.stream()
                 .map(copy -> copy.wholeBelow(Math.max(entry, copy.whole())))
                 .toList();
-        return new Ledger(id, entry, end, shorter, ageMs, externalId, beganAt, endedAt);
+        return new Ledger(id, entry, end, shorter, ageMs, externalId, beganAt, endedAt, holes);
     }
 
     public Ledger agedAtLeast(long millis) {
         return isOpen() || millis <= ageMs
                 ? this
-                : new Ledger(id, first, end, copies, millis, externalId, beganAt, endedAt);
+                : new Ledger(id, first, end, copies, millis, externalId, beganAt, endedAt, holes);
     }
 
     /** The first, second or third choice. Neighbouring entries go to the same bookie, whose disk has read ahead. */
@@ -182,7 +187,7 @@ public record Ledger(
         Copy fitted = isOpen() ? copy : copy.wholeBelow(Math.max(first, copy.whole()));
         List<Copy> all = Stream.concat(without(copy.node()).copies.stream(), Stream.of(fitted))
                 .toList();
-        return new Ledger(id, first, end, all, ageMs, externalId, beganAt, endedAt);
+        return new Ledger(id, first, end, all, ageMs, externalId, beganAt, endedAt, holes);
     }
 
     /** A copy goes on naming a replaced disk until it is whole again, which is how others know that repair is due. */
@@ -207,12 +212,22 @@ public record Ledger(
                 && copyOn(node).filter(copy -> copy.isGivenUp(table)).isPresent();
     }
 
+    /** Whether so many of its disks have been replaced that an entry may have been on those alone. */
+    public boolean hasLostItsDisks(Table table) {
+        return copies.stream().filter(copy -> copy.isReplaced(table)).count() >= quorum(copies.size());
+    }
+
     /** Of an ended ledger: whether a live node still has a disk that holds all of it. */
     public boolean hasWholeCopyInReach(Table table) {
-        return copies.stream().anyMatch(copy -> {
+        return holes.isEmpty() && copies.stream().anyMatch(copy -> {
             Member member = table.member(copy.node());
             return copy.whole() == end && member != null && member.live() && !copy.isReplaced(table);
         });
+    }
+
+    /** Whether repair may need its replaced disks, since it has ended and no other is known to hold all of it. */
+    public boolean mayNeedReplacedDisks(Table table) {
+        return !isOpen() && hasLostItsDisks(table) && copies.stream().allMatch(copy -> copy.whole() < end || copy.isReplaced(table));
     }
 
     /** The nodes whose disks for it were replaced and not given up, and so may still come back. */
@@ -261,7 +276,6 @@ public record Ledger(
                 copies.stream().filter(copy -> copy.node() != node).toList(),
                 ageMs,
                 externalId,
-                beganAt,
-                endedAt);
+                beganAt, endedAt, holes);
     }
 }

@@ -1,5 +1,6 @@
 package io.cleave.server.log.chain;
 
+import java.util.List;
 import com.google.common.cache.CacheBuilder;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.LostEntryException;
@@ -40,10 +41,13 @@ public final class ReclaimedFronts {
                 : firstKept;
     }
 
-    private CompletableFuture<Long> firstLeft(long logId, long firstKept) {
+    private CompletableFuture<Long> firstLeft(long logId, long firstListed) {
+        List<Ledger> ledgers = chains.borrowed().newest(logId).ledgers();
+        // A disk that was slow to delete may still have earlier entries, and a search would stop at those.
+        long firstKept = ledgers.stream().mapToLong(ledger -> ledger.holes().reclaimedTo()).reduce(firstListed, Math::max);
         // What went with its disks hasn't expired.
-        long end = chains.borrowed().newest(logId).ledgers().stream()
-                .takeWhile(ledger -> !ledger.isOpen() && !ledger.isWrittenOff(tables.get()))
+        long end = ledgers.stream()
+                .takeWhile(ledger -> !ledger.isOpen() && !wentWithItsDisks(ledger))
                 .mapToLong(Ledger::end)
                 .reduce(firstKept, Math::max);
         Restored restored = new Restored(logId, end);
@@ -53,6 +57,10 @@ public final class ReclaimedFronts {
             found.remove(restored, search);
             return firstKept;
         });
+    }
+
+    private boolean wentWithItsDisks(Ledger ledger) {
+        return ledger.isWrittenOff(tables.get()) && ledger.hasLostItsDisks(tables.get());
     }
 
     private CompletableFuture<Long> halve(long logId, long from, long guess, long to) {

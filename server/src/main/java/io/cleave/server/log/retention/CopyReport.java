@@ -1,5 +1,6 @@
 package io.cleave.server.log.retention;
 
+import java.util.stream.Collectors;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
 import io.cleave.core.table.Zones;
@@ -23,6 +24,7 @@ import java.util.TreeMap;
  * @param draining for each draining node, how many ledgers still count on it. At 0 it can be switched off
  * @param storageProblems what an engine with storage outside the cluster has to say of it, short ledgers included
  * @param unspreadLedgers how many others have their copies in fewer zones than they could be in
+ * @param awaitedDisks the nodes whose replaced disks may hold the last copies of some entries
  */
 public record CopyReport(
         int ledgers,
@@ -33,10 +35,12 @@ public record CopyReport(
         List<Integer> awaited,
         Map<Integer, Integer> draining,
         List<String> storageProblems,
-        int unspreadLedgers) {
-    /** An older server's report has no storage problems. */
+        int unspreadLedgers,
+ List<Integer> awaitedDisks) {
+    /** An older server's report has no storage problems, and awaits no disks. */
     public CopyReport {
         storageProblems = Objects.requireNonNullElse(storageProblems, List.of());
+ awaitedDisks = Objects.requireNonNullElse(awaitedDisks, List.of());
     }
 
     public static CopyReport of(List<Ledger> ledgers, Table table) {
@@ -81,7 +85,8 @@ public record CopyReport(
                 awaited,
                 draining,
                 List.of(),
-                unspread);
+                unspread,
+ lacking.stream().filter(ledger -> ledger.mayNeedReplacedDisks(table)).flatMap(ledger -> ledger.awaitedDisks(table).stream()).distinct().sorted().toList());
     }
 
     /** Of reports that {@link #of} has made of different ledgers, with the same members. There must be at least one. */
@@ -101,7 +106,7 @@ public record CopyReport(
                         .toList(),
                 draining,
                 List.of(),
-                parts.stream().mapToInt(CopyReport::unspreadLedgers).sum());
+                parts.stream().mapToInt(CopyReport::unspreadLedgers).sum(), parts.stream().flatMap(part -> part.awaitedDisks.stream()).distinct().sorted().toList());
     }
 
     /** In plain words, and empty if all is well. */
@@ -118,6 +123,11 @@ public record CopyReport(
                                             ? "repair is restoring them, on disks that have room"
                                             : "nodes " + awaited
                                                     + " are down, and after repair.delay their copies are made again if another machine is free"));
+        }
+        if (!awaitedDisks.isEmpty()) {
+            problems.add(("the disks that nodes %s had before may hold the last copies of some records. If this lasts, put them"
+                            + " back, or give them up with 'cleave node accept-loss %s'")
+                    .formatted(awaitedDisks, awaitedDisks.stream().map(String::valueOf).collect(Collectors.joining(" "))));
         }
         if (unspreadLedgers > 0) {
             problems.add(

@@ -1,5 +1,8 @@
 package io.cleave.server.kafka.fetch;
 
+import org.apache.kafka.common.protocol.Errors;
+import io.cleave.core.log.LostEntryException;
+import io.cleave.core.log.WholeEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.Clock;
@@ -331,5 +334,43 @@ class RecordReaderTest implements Clock, Logs.Listener {
         assertThat(bytesOf(alone)).isEqualTo(Batches.RECORDS);
         assertThat(bytesOf(followed)).isEqualTo(recordBytes);
         assertThat(followed.nextOffset()).isEqualTo(2);
+    }
+
+    @Test
+    void aReaderOfAnOrdinaryTopicPassesOnlyRecordsThatAnOperatorHasGivenUp() {
+        Topic topic = Topic.created("t");
+        for (int offset = 0; offset < 3; offset++) {
+            ByteBuffer batch = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1])).buffer();
+            topic.store(new Append("t", topic.hash(), Append.NO_PRODUCER, 0, 0, 1, 0, batch), log, 0);
+            log.flushEntry();
+        }
+
+        PollResult past = readWithout(2, new LostEntryException(1, 0), topic);
+        PollResult atTheEnd = readWithout(3, new LostEntryException(1, 0), topic);
+
+        assertThat(List.of(past, atTheEnd)).allMatch(each -> each.error() == Errors.NONE && each.nextOffset() == 3);
+        assertThat(bytesOf(past)).isGreaterThan(Batches.RECORDS);
+        assertThat(bytesOf(atTheEnd)).isEqualTo(Batches.RECORDS);
+        assertThat(readWithout(2, new IllegalStateException("a node is away"), topic).error())
+                .isEqualTo(Errors.KAFKA_STORAGE_ERROR);
+    }
+
+    private PollResult readWithout(int firstEntries, RuntimeException failure, Topic topic) {
+        LogReader lacking = new WholeEntries() {
+            @Override
+            public CompletableFuture<byte[]> readEntry(long logId, long entry) {
+                return entry < firstEntries ? CompletableFuture.failedFuture(failure) : logs.readEntry(logId, entry);
+            }
+
+            @Override
+            public CompletableFuture<Long> firstKept(long logId) {
+                return logs.firstKept(logId);
+            }
+        };
+        SessionCursor cursor = new SessionCursor(session, PartitionRef.named("t"));
+        cursor.moveTo(0, 1 << 20);
+        PollResult result = new PollResult(cursor, topic.view());
+        assertThat(new RecordReader(lacking, this, Runnable::run, memory, 1 << 20).read(List.of(result))).isCompleted();
+        return result;
     }
 }

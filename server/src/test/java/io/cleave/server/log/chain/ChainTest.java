@@ -1,5 +1,6 @@
 package io.cleave.server.log.chain;
 
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
@@ -21,7 +22,7 @@ class ChainTest {
                 Collections.nCopies(
                         Chain.MAX_LEDGERS,
                         new Ledger(
-                                big, big, big, copies, big, 0, new StoreMoment(big, big), new StoreMoment(big, big))),
+                                big, big, big, copies, big, 0, new StoreMoment(big, big), new StoreMoment(big, big), Holes.NONE)),
                 big,
                 big,
                 big,
@@ -31,6 +32,20 @@ class ChainTest {
         assertThat(largest.join(Ledger.on(big + 1, List.of(0, 1, 2)))).isEqualTo(largest.closing());
         assertThat(largest.repair(big, ledger -> ledger.with(new Copy(1, 0, 0, 0, 0))))
                 .isEqualTo(largest);
+        assertThat(largest.repair(big, ledger -> ledger.withHole(new Holes.Run(0, 1, false)))).isEqualTo(largest);
+    }
+
+    @Test
+    void holesJoinTheirOwnKindAndNeverOverlap() {
+        Holes holes = Holes.NONE
+                .with(new Holes.Run(8, 10, false))
+                .with(new Holes.Run(2, 4, true))
+                .with(new Holes.Run(3, 6, true))
+                .with(new Holes.Run(7, 12, true));
+
+        assertThat(holes.runs())
+                .containsExactly(new Holes.Run(2, 6, true), new Holes.Run(7, 8, true), new Holes.Run(8, 10, false));
+        assertThat(LongStream.of(1, 2, 6, 7).map(holes::skip)).containsExactly(1L, 6L, 6L, 10L);
     }
 
     @Test

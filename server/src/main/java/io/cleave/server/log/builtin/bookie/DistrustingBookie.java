@@ -184,11 +184,41 @@ public final class DistrustingBookie extends PlainBookie {
             long missing = ledgerId == disowned ? from : store.firstMissing(ledgerId, from);
             return Optional.of(Envelope.stored(ledgerId).wrapFlat(id, Unpooled.copyLong(missing)));
         }
+        if (EntryIds.isFirstHeld(id)) {
+            return Optional.of(Envelope.stored(ledgerId)
+                    .wrapFlat(id, Unpooled.copyLong(firstHeld(ledgerId, EntryIds.searchedFrom(id)))));
+        }
         if (id == EntryIds.POSSIBLE_HOLDERS) {
             return Optional.of(Envelope.stored(ledgerId)
                     .wrapFlat(id, Unpooled.wrappedBuffer(possibleHolders.get().toByteArray())));
         }
         return id == EntryIds.LAST ? store.readLast(ledgerId, EntryIds.HIGHEST_ENTRY) : store.read(ledgerId, id);
+    }
+
+    /** It fails while the store is still finding out what it has. */
+    private long firstHeld(long ledgerId, long from) throws IOException {
+        long low = from;
+        long high = store.firstMissing(ledgerId, from) > from ? from : EntryIds.HIGHEST_ENTRY;
+        while (low < high) {
+            long middle = (low + high) >>> 1;
+            if (mayHoldAny(ledgerId, from, middle)) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        return low;
+    }
+
+    private boolean mayHoldAny(long ledgerId, long lowest, long highest) throws IOException {
+        try {
+            Optional<ByteBuf> last = store.readLast(ledgerId, highest);
+            boolean holds = last.filter(entry -> Envelope.idOf(entry) >= lowest).isPresent();
+            last.ifPresent(ByteBuf::release);
+            return holds;
+        } catch (DamageException whichIsUnknown) {
+            return true;
+        }
     }
 
     private void queue(ByteBuf entry, WriteCallback done, Object context) throws BookieException, InterruptedException {

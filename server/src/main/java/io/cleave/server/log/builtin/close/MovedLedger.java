@@ -45,7 +45,7 @@ final class MovedLedger {
                 .filter(member -> member.live() || open.copyOn(member.id()).isPresent())
                 .map(Member::id)
                 .toList();
-        int tooMany = hasLostItsDisks(open, table) ? 1 : Ledger.COPIES;
+        int tooMany = open.hasLostItsDisks(table) ? 1 : Ledger.COPIES;
         return UnheardNodes.besides(asked, open.id(), bookies)
                 .thenCompose(unheard -> unheard.size() >= tooMany
                         ? CompletableFuture.failedFuture(UnheardNodes.waitingFor(unheard, open.id()))
@@ -61,12 +61,6 @@ final class MovedLedger {
                 });
     }
 
-    /** Until then, its own disks can say how far it was written: repair leaves a copy where it was. */
-    private static boolean hasLostItsDisks(Ledger open, Table table) {
-        return open.copies().stream().filter(copy -> copy.isReplaced(table)).count()
-                >= Ledger.quorum(open.copies().size());
-    }
-
     /** Its own disks may all have given their copies away to emptier ones. */
     private static boolean mayAllBeDown(Ledger open, Table table) {
         return table.members().stream()
@@ -79,7 +73,7 @@ final class MovedLedger {
 
     /** A node that is down is waited for only if it may have the last copy, or every quiet log would wait for it. */
     private static List<Integer> nodesToAsk(Ledger open, Table table) {
-        boolean patient = hasLostItsDisks(open, table) || mayAllBeDown(open, table);
+        boolean patient = open.hasLostItsDisks(table) || mayAllBeDown(open, table);
         return table.members().stream()
                 .filter(member -> member.live() || (patient && !member.draining()))
                 .map(Member::id)

@@ -190,6 +190,10 @@ public final class EntryReader {
             finish(read).completeExceptionally(new Expired(read.key.logId(), entry));
         } else if (chain.state() == Chain.State.CLOSED && entry >= chain.end() && mayHaveLostItsEnd(read.key.logId())) {
             finish(read).completeExceptionally(new LostEntryException(read.key.logId(), entry));
+        } else if (chain.holeAt(entry).isPresent()) {
+            finish(read).completeExceptionally(chain.holeAt(entry).get().isReclaimed()
+                    ? reclaimed(read.key, chain.holding(entry).get(0).id())
+                    : new LostEntryException(read.key.logId(), entry));
         } else {
             findSources(read);
             askNext(read);
@@ -294,7 +298,7 @@ public final class EntryReader {
         } else if ((answer.kind() != BookieAnswer.Kind.SILENT || mayStaySilent(read, source)) && isLost(read, source)) {
             giveUp(read, source, new LostEntryException(read.key.logId(), EntryIds.entryOf(read.key.id())));
         } else if (answer.kind() != BookieAnswer.Kind.SILENT && seemsReclaimed(read, source)) {
-            giveUp(read, source, reclaimed(read.key, source));
+            giveUp(read, source, reclaimed(read.key, source.ledgerId()));
         } else if (whole && answer.kind() == BookieAnswer.Kind.SILENT && waited > GIVEN_UP_NANOS) {
             timedOut(read);
         } else {
@@ -334,18 +338,18 @@ public final class EntryReader {
                 .isPresent();
     }
 
-    /** A replaced disk may still come back. */
+    /** Replaced disks may still come back, but a single one held nothing that no other had. */
     private boolean seemsReclaimed(Read read, Source source) {
         return chains.isRestored(source.ledgerId())
                 && ledgerThatAllLack(read, source)
-                        .filter(ledger -> ledger.copies().stream().noneMatch(copy -> copy.isReplaced(bookies.table())))
+                        .filter(ledger -> !ledger.hasLostItsDisks(bookies.table()))
                         .isPresent();
     }
 
     /** An acceptance from before the restore says nothing about what the restore has cost. */
-    private RuntimeException reclaimed(Key key, Source source) {
+    private RuntimeException reclaimed(Key key, long ledgerId) {
         long entry = EntryIds.entryOf(key.id());
-        List<Integer> nodes = chains.remembered(key.logId()).ledger(source.ledgerId()).stream()
+        List<Integer> nodes = chains.remembered(key.logId()).ledger(ledgerId).stream()
                 .flatMap(ledger -> ledger.nodes().stream())
                 .sorted()
                 .toList();

@@ -1,5 +1,9 @@
 package io.cleave.server.log.builtin.repair;
 
+import org.jspecify.annotations.Nullable;
+import io.cleave.core.log.LostEntryException;
+import java.util.TreeMap;
+import java.util.Map;
 import com.google.common.primitives.Longs;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
@@ -36,7 +40,20 @@ public final class CopyFiller {
     /** Small entries cost requests rather than bytes. */
     private static final int MIN_CHARGE_BYTES = 4096;
 
-    private final Bookies bookies;
+    /** No node has this entry, and none is waited for. Its cause says why. */
+    static final class EntryIsGone extends ExecutionException {
+        private static final long serialVersionUID = 1;
+
+        final long entry;
+
+        EntryIsGone(long entry, @Nullable Throwable cause) {
+            super(cause);
+            this.entry = entry;
+        }
+    }
+
+    final Bookies bookies;
+
     private final EntryReader reader;
     private final Pacer pacer;
     private final Scheduler scheduler;
@@ -70,14 +87,14 @@ public final class CopyFiller {
         if (RepairPlan.soundCopies(ledger, table) < 2) {
             pacer.skipWarmUp();
         }
-        long whole = start;
+        long whole = ledger.holes().skip(start);
         long began = scheduler.nanos();
         while (whole < ledger.end() && scheduler.nanos() - began < STRETCH_NANOS) {
             long upTo = Math.min(ledger.end(), whole + batchEntries);
-            if (!copy(logId, ledger.id(), target.id(), whole, upTo)) {
+            if (!copy(logId, ledger, target.id(), whole, upTo)) {
                 return Optional.empty();
             }
-            whole = upTo;
+            whole = ledger.holes().skip(upTo);
         }
         // The check after a restart reads no entry, which is no scrub.
         long scrubbedAt = ledger.copyOn(target.id()).map(Copy::scrubbedAtAgeMs).orElse(ledger.ageMs());
@@ -101,22 +118,28 @@ public final class CopyFiller {
     /** The bookie answers from its index, so a restart costs one small request for each ledger, however large. */
     private OptionalLong heldBelow(long limit, Ledger ledger, Member target)
             throws InterruptedException, ExecutionException, TimeoutException {
-        BookieAnswer answer =
-                scheduler.await(bookies.read(target.id(), ledger.id(), EntryIds.firstMissing(ledger.first())));
-        return answer.has()
-                ? OptionalLong.of(Math.min(limit, Longs.fromByteArray(answer.payload())))
-                : OptionalLong.empty();
+        long missing = ledger.first();
+        do {
+            BookieAnswer answer = scheduler.await(
+                    bookies.read(target.id(), ledger.id(), EntryIds.firstMissing(ledger.holes().skip(missing))));
+            if (!answer.has()) {
+                return OptionalLong.empty();
+            }
+            missing = Longs.fromByteArray(answer.payload());
+        } while (ledger.holes().at(missing).isPresent());
+        return OptionalLong.of(Math.min(limit, missing));
     }
 
-    private boolean copy(long logId, long ledgerId, int node, long from, long upTo)
+    private boolean copy(long logId, Ledger ledger, int node, long from, long upTo)
             throws InterruptedException, ExecutionException, TimeoutException {
         long began = scheduler.nanos();
-        List<CompletableFuture<OptionalInt>> copied = LongStream.range(from, upTo)
-                .mapToObj(entry -> copy(logId, ledgerId, node, entry))
-                .toList();
+        Map<Long, CompletableFuture<OptionalInt>> copied = new TreeMap<>();
+        for (long entry = from; entry < upTo; entry = ledger.holes().skip(entry + 1)) {
+            copied.put(entry, copy(logId, ledger.id(), node, entry));
+        }
         long charge = 0;
-        for (CompletableFuture<OptionalInt> each : copied) {
-            OptionalInt bytes = scheduler.await(each);
+        for (Map.Entry<Long, CompletableFuture<OptionalInt>> each : copied.entrySet()) {
+            OptionalInt bytes = awaitCopy(each.getKey(), each.getValue());
             if (bytes.isEmpty()) {
                 return false;
             }
@@ -128,6 +151,15 @@ public final class CopyFiller {
         resizeBatch(charge, workedNanos, waitNanos);
         scheduler.sleepNanos(waitNanos);
         return true;
+    }
+
+    private OptionalInt awaitCopy(long entry, CompletableFuture<OptionalInt> copy)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        try {
+            return scheduler.await(copy);
+        } catch (ExecutionException e) {
+            throw LostEntryException.costsRecords(e) ? new EntryIsGone(entry, e.getCause()) : e;
+        }
     }
 
     /** A batch takes two reads and a sync however small it is. So it is as small as it can be while keeping up with the pace. */

@@ -103,7 +103,11 @@ public final class DamageReporter {
     /** A bookie that is still reading a damaged file vouches for none of the ledgers in it. */
     private long firstMissing(Ledger ledger) {
         try {
-            return store.firstMissing(ledger.id(), ledger.first());
+            long missing = store.firstMissing(ledger.id(), ledger.first());
+            while (ledger.holes().at(missing).isPresent()) {
+                missing = store.firstMissing(ledger.id(), ledger.holes().skip(missing));
+            }
+            return missing;
         } catch (IOException unknown) {
             return ledger.first();
         }

@@ -1,5 +1,6 @@
 package io.cleave.server.log.builtin.repair;
 
+import io.cleave.server.log.chain.Holes;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
@@ -50,6 +51,7 @@ public final class Repairer implements AutoCloseable {
     private final Supplier<Table> tables;
     private final ChainStore chains;
     private final CopyFiller filler;
+    private final HoleFinder holes;
     private final Absences absences;
     private final Deadline deadline;
     private final Random random;
@@ -79,6 +81,7 @@ public final class Repairer implements AutoCloseable {
         this.tables = tables;
         this.chains = chains;
         this.filler = filler;
+ holes = new HoleFinder(chains, filler.bookies, scheduler);
         this.absences = absences;
         this.deadline = deadline;
         this.scheduler = scheduler;
@@ -195,7 +198,7 @@ public final class Repairer implements AutoCloseable {
     private boolean attempt(Job job, RepairPlan plan, Table table) throws InterruptedException {
         try {
             if (job.step() instanceof RepairPlan.Step.Fill fill) {
-                return fill(job, fill.node(), plan, table);
+                return fillOrNoteHole(job, fill.node(), plan, table);
             }
             // Only if nobody has changed the copies since, or two repairers could each forget a different one.
             change(
@@ -212,6 +215,28 @@ public final class Repairer implements AutoCloseable {
                         Objects.requireNonNullElse(e.getCause(), e).toString());
             }
             return false;
+        }
+    }
+
+    private boolean fillOrNoteHole(Job job, int node, RepairPlan plan, Table table)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        try {
+            return fill(job, node, plan, table);
+        } catch (CopyFiller.EntryIsGone gone) {
+            Holes.Run hole = holes.holeAt(gone, job.ledger(), table).orElseThrow(() -> gone);
+            // Another repairer may have given the ledger to a node that wasn't asked.
+            Chain after = change(
+                    job, ledger -> job.ledger().nodes().containsAll(ledger.nodes()) ? ledger.withHole(hole) : ledger);
+            if (after.holeAt(hole.from()).isEmpty()) {
+                throw gone;
+            }
+            LOG.warn(
+                    "log {} goes on without its entries {} to {}, which {}",
+                    Incarnation.ofLog(job.logId()),
+                    hole.from(),
+                    hole.to() - 1,
+                    hole.isReclaimed() ? "had expired before the restore" : "an operator has given up");
+            return true;
         }
     }
 
@@ -263,9 +288,8 @@ public final class Repairer implements AutoCloseable {
         throw new TimeoutException("its chain keeps changing");
     }
 
-    private void change(Job job, UnaryOperator<Ledger> change)
+    private Chain change(Job job, UnaryOperator<Ledger> change)
             throws InterruptedException, ExecutionException, TimeoutException {
-        scheduler.await(
-                chains.update(job.logId(), chain -> chain.repair(job.ledger().id(), change)));
+        return scheduler.await(chains.update(job.logId(), chain -> chain.repair(job.ledger().id(), change)));
     }
 }

@@ -116,9 +116,9 @@ public final class Scrubber implements AutoCloseable {
 
     private void scrub(long logId, Ledger ledger) throws InterruptedException, ExecutionException, TimeoutException {
         Envelope envelope = Envelope.stored(ledger.id());
-        long entry = ledger.first();
+        long entry = ledger.holes().skip(ledger.first());
         while (entry < ledger.end() && canRead(envelope, ledger.id(), entry)) {
-            entry++;
+            entry = ledger.holes().skip(entry + 1);
         }
         boolean whole = entry == ledger.end();
         if (!whole && entry < scheduler.await(chains.read(logId)).firstKept()) {

@@ -10,6 +10,7 @@ public final class EntryIds {
     private static final int POSITION_BITS = 22;
     private static final long RECORD = 1L << 62;
     private static final long FIRST_MISSING = 1L << 61;
+    private static final long FIRST_HELD = FIRST_MISSING | 1L << 60;
 
     /** With its headers it stays within what {@link #POSITION_BITS} can name. */
     public static final int MAX_ENTRY_BYTES = Logs.MAX_ENTRY_BYTES;
@@ -55,7 +56,19 @@ public final class EntryIds {
     }
 
     public static boolean isFirstMissing(long id) {
-        return id >= FIRST_MISSING && id < RECORD;
+        return id >= FIRST_MISSING && id < FIRST_HELD;
+    }
+
+    /**
+     * A question that needs format level 6. The answer's payload is one long: the lowest entry of the ledger, from the given one on,
+     * that the bookie may have, or {@link #HIGHEST_ENTRY}.
+     */
+    public static long firstHeld(long from) {
+        return FIRST_HELD | from;
+    }
+
+    public static boolean isFirstHeld(long id) {
+        return id >= FIRST_HELD && id < RECORD;
     }
 
     /**
@@ -70,7 +83,7 @@ public final class EntryIds {
         return addedId > HIGHEST_ENTRY;
     }
 
-    public static long searchedFrom(long firstMissingId) {
-        return firstMissingId - FIRST_MISSING;
+    public static long searchedFrom(long question) {
+        return question & ~FIRST_HELD;
     }
 }
