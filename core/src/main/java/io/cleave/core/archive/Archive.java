@@ -32,6 +32,9 @@ public record Archive(
     public static final long LAPSED = -1;
 
     private static final Archive EMPTY = new Archive(0, 0, 0, Cleaned.NOTHING, null, List.of());
+    /** In place of a log's id among the stored needs. */
+    private static final long PURGED_TO = -2;
+
     private static final int BASE_HEAP_BYTES = 240;
     private static final int HEAP_BYTES_PER_NEED = 40;
 
@@ -77,6 +80,8 @@ public record Archive(
             long logId = in.varint();
             if (logId == Extent.NO_LOG) {
                 gaps = new Gaps(in.varint(), in.varint());
+            } else if (logId == PURGED_TO) {
+                cleaned = cleaned.withPurgedTo(in.varint());
             } else {
                 needs.add(new Need(logId, in.varint()));
             }
@@ -97,11 +102,14 @@ public record Archive(
             return;
         }
         cleaned.writeTo(out.varint(appendedBefore));
-        if (gaps.equals(Gaps.NONE)) {
-            out.varint(needs.size());
-        } else {
-            out.varint(needs.size() + 1)
-                    .varint(Extent.NO_LOG)
+        boolean hasGaps = !gaps.equals(Gaps.NONE);
+        boolean knowsPurges = root != null && cleaned.purgedTo() != cleaned.thinnedTo();
+        out.varint(needs.size() + (hasGaps ? 1 : 0) + (knowsPurges ? 1 : 0));
+        if (knowsPurges) {
+            out.varint(PURGED_TO).varint(cleaned.purgedTo());
+        }
+        if (hasGaps) {
+            out.varint(Extent.NO_LOG)
                     .varint(gaps.from())
                     .varint(gaps.to());
         }

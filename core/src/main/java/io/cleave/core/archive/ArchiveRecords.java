@@ -1,5 +1,6 @@
 package io.cleave.core.archive;
 
+import org.jspecify.annotations.Nullable;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.MalformedException;
@@ -22,7 +23,9 @@ public record ArchiveRecords(long hash, long life) {
         B make(long offset, int offsets, byte[] batch);
     }
 
-    /** The start of any body. */
+    public record Block<B>(List<B> batches, @Nullable Provenance provenance) {}
+
+/** The start of any body. */
     public ByteWriter begin() {
         return new ByteWriter(HEADER_BYTES).int64(hash).int64(life);
     }
@@ -30,6 +33,11 @@ public record ArchiveRecords(long hash, long life) {
     /** @param offsets how many it spans, from {@code offset} to its last record */
     public static void addBatch(ByteWriter block, long offset, int offsets, byte[] batch) {
         block.varint(offset).varint(offsets).sized(batch);
+    }
+
+    /** It follows the last batch, and begins like one that spans no offset. */
+    public static void addProvenance(ByteWriter block, Provenance provenance) {
+        provenance.writeTo(block.varint(0).varint(0));
     }
 
     public static byte[] finish(ByteWriter body) {
@@ -44,20 +52,26 @@ public record ArchiveRecords(long hash, long life) {
 
     /** Those that hold {@code from} or come after it. */
     <B> List<B> batchesIn(byte[] record, Extent block, long from, BatchFactory<B> factory) {
-        return batchesIn(record, from, factory, end -> end == block.end());
+        return blockIn(record, from, factory, end -> end == block.end()).batches();
     }
 
     /** For a block that no extent leads to. */
-    public <B> List<B> batchesIn(byte[] record, BatchFactory<B> factory) {
-        return batchesIn(record, 0, factory, end -> end > 0);
+    public <B> Block<B> blockIn(byte[] record, BatchFactory<B> factory) {
+        return blockIn(record, 0, factory, end -> end > 0);
     }
 
-    private <B> List<B> batchesIn(byte[] record, long from, BatchFactory<B> factory, LongPredicate isItsEnd) {
+    private <B> Block<B> blockIn(byte[] record, long from, BatchFactory<B> factory, LongPredicate isItsEnd) {
         List<B> batches = new ArrayList<>();
+ Provenance provenance = null;
         long end = 0;
         for (ByteReader in = open(record, RecordKind.BLOCK); in.remaining() > 0; ) {
             long offset = in.varint();
             int offsets = (int) in.varint();
+            if (offset == 0 && offsets == 0) {
+                provenance = Provenance.read(in);
+                expect(in.remaining() == 0);
+                break;
+            }
             ByteReader batch = in.slice(in.count());
             expect(offset >= end && offsets > 0);
             end = offset + offsets;
@@ -66,7 +80,7 @@ public record ArchiveRecords(long hash, long life) {
             }
         }
         expect(isItsEnd.test(end));
-        return batches;
+        return new Block<>(batches, provenance);
     }
 
     List<Extent> partsIn(byte[] record, Extent list) {

@@ -11,10 +11,13 @@ import java.util.List;
 public record BackupMark(long tableVersion, long takenAtMs, List<Replayed> replays) {
     public static final BackupMark NONE = new BackupMark(0, 0);
 
-    /** @param lastLedgerId of the last ledger of that log that the backup knows, or 0 if an earlier version left the mark */
-    public record Replayed(long logId, long fromEntry, long lastLedgerId) {
+    /**
+     * @param firstLedgerId of the ledger with that entry, or 0 if an earlier version left the mark
+     * @param lastLedgerId of the last ledger of that log that the backup knows, or 0 likewise
+     */
+    public record Replayed(long logId, long fromEntry, long firstLedgerId, long lastLedgerId) {
         public Replayed(long logId, long fromEntry) {
-            this(logId, fromEntry, 0);
+            this(logId, fromEntry, 0, 0);
         }
     }
 

@@ -1,5 +1,8 @@
 package io.cleave.core.rewrite;
 
+import io.cleave.core.archive.Provenance;
+import java.util.function.LongFunction;
+import java.util.Optional;
 import io.cleave.core.Futures;
 import io.cleave.core.Invariant;
 import io.cleave.core.archive.ArchiveRecords;
@@ -20,17 +23,21 @@ final class ArchiveWriter {
 
     private final ArchiveRecords records;
     private final RewriteSite site;
+ private final LongFunction<Optional<Provenance>> provenances;
     private final List<Extent> segments = new ArrayList<>();
     private final List<CompletableFuture<Extent>> blocks = new ArrayList<>();
     private ByteWriter block;
     private int blockBatches;
-    private long blockBytes;
+    private long blockFrom;
+private long blockBytes;
     private long blockTimestamp = Long.MIN_VALUE;
     private long segmentBytes;
     private long bytesAdded;
     private long end;
 
-    ArchiveWriter(ArchiveRecords records, RewriteSite site) {
+    /** @param provenances by the offset after the records that come before a block, what that is to say of itself */
+ ArchiveWriter(ArchiveRecords records, RewriteSite site, LongFunction<Optional<Provenance>> provenances) {
+ this.provenances = provenances;
         this.records = records;
         this.site = site;
         block = records.begin();
@@ -110,7 +117,8 @@ final class ArchiveWriter {
                     && blockBytes + batch.batch().length > site.limits().blockBytes()) {
                 closeBlock();
             }
-            ArchiveRecords.addBatch(block, batch.offset(), batch.records(), batch.batch());
+            blockFrom = blockBatches == 0 ? end : blockFrom;
+ ArchiveRecords.addBatch(block, batch.offset(), batch.records(), batch.batch());
             blockBatches++;
             blockBytes += batch.batch().length;
             segmentBytes += batch.batch().length;
@@ -125,6 +133,7 @@ final class ArchiveWriter {
         long blockEnd = end;
         long timestamp = blockTimestamp;
         long bytes = blockBytes;
+ provenances.apply(blockFrom).ifPresent(its -> ArchiveRecords.addProvenance(block, its));
         blocks.add(site.write(RecordKind.BLOCK, ArchiveRecords.finish(block))
                 .thenApply(
                         position -> new Extent(Extent.BLOCK, position, position.entry(), blockEnd, timestamp, bytes)));

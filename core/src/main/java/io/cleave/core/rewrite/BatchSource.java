@@ -69,6 +69,7 @@ final class BatchSource {
     private final Map<Long, Chunk> remembered = new HashMap<>();
     private final boolean isCompacted;
     private Gaps lost = Gaps.NONE;
+ private volatile boolean hasTakenOlderCopies;
 
     BatchSource(RewritePlan plan, RewriteSite site) {
         this.site = site;
@@ -82,6 +83,15 @@ final class BatchSource {
 
     synchronized boolean hasWrittenOff() {
         return lost.reachBeyond(0);
+    }
+
+    /** Whether it may have given records that compaction had removed. */
+    boolean hasTakenOlderCopies() {
+        return hasTakenOlderCopies;
+    }
+
+    boolean differsFromView() {
+        return hasTakenOlderCopies || hasWrittenOff();
     }
 
     /** For a topic that can't go on without what has been written off. */
@@ -263,10 +273,13 @@ final class BatchSource {
     /** For offsets whose records aren't where they should be. It may cover only the first of them. */
     private CompletableFuture<Chunk> rescue(long from, long to) {
         return otherCopies.between(from, to, this::asAppended).thenApply(chunk -> {
-            long lostUntil = chunk.batches().isEmpty()
-                    ? chunk.end()
-                    : chunk.batches().get(0).offset();
-            return lostUntil > from ? new Chunk(chunk.batches(), chunk.end(), writeOff(from, lostUntil)) : chunk;
+            if (!chunk.batches().isEmpty() && from < view.archive().cleaned().thinnedTo()) {
+                hasTakenOlderCopies = true;
+            }
+            if (chunk.lost().reachBeyond(from)) {
+                writeOff(from, chunk.lost().to());
+            }
+            return chunk;
         });
     }
 

@@ -1,5 +1,7 @@
 package io.cleave.core.rewrite;
 
+import io.cleave.core.archive.Provenance;
+import java.util.Optional;
 import io.cleave.core.Futures;
 import io.cleave.core.archive.Archive;
 import io.cleave.core.archive.Cleaned;
@@ -62,7 +64,7 @@ public final class Rewrite {
         this.site = site;
         view = plan.view();
         source = new BatchSource(plan, site);
-        writer = new ArchiveWriter(view.archiveIn(site.logs()).records(), site);
+        writer = new ArchiveWriter(view.archiveIn(site.logs()).records(), site, this::provenanceFrom);
         compaction = plan.pass() == null ? null : new Compaction(view, plan.pass(), copiesOnlyTheCut(), source, site);
         start = view.deletedBefore();
         archivedTo = view.archive().archivedTo();
@@ -197,7 +199,7 @@ public final class Rewrite {
 
     /** A pass ends at a loss, since its marks go by the records' places. */
     private List<StoredBatch> whatStays(List<StoredBatch> batches) {
-        Compaction pass = source.hasWrittenOff() ? null : compaction;
+        Compaction pass = source.differsFromView() ? null : compaction;
         return batches.stream()
                 .flatMap(batch -> (pass != null && batch.offset() < pass.end()
                                 ? pass.filter(batch)
@@ -242,7 +244,7 @@ public final class Rewrite {
         // A lost part of the old catalogue stands for its segments, and no new catalogue can list it.
         boolean due =
                 writer.bytesAdded() - bytesPublished >= step && ahead.stream().allMatch(Extent::isSegment);
-        return due && plan.standing() == RewritePlan.Standing.SECURED && !source.hasWrittenOff()
+        return due && plan.standing() == RewritePlan.Standing.SECURED && !source.differsFromView()
                 ? publish(false)
                 : DONE;
     }
@@ -267,17 +269,32 @@ public final class Rewrite {
         }
         long bytes = Extent.bytesOf(segments);
         Cleaned before = view.archive().cleaned();
+Cleaned cleaned = isFinished && compaction != null && !copiesOnlyTheCut() && !source.differsFromView()
+                        ? compaction.result(bytes)
+                        : before.unfinished(
+                                Math.max(dividedTo, compaction == null ? 0 : Math.min(archivedTo, compaction.end())),
+                                Math.min(bytes, before.dirtyBytes() + bytesFromTail));
         return new Archive(
                 securedIn,
                 archivedTo,
                 view.bytesAppended() - view.tailBytesFrom(archivedTo),
-                isFinished && compaction != null && !copiesOnlyTheCut() && !source.hasWrittenOff()
-                        ? compaction.result(bytes)
-                        : before.unfinished(
-                                Math.max(dividedTo, compaction == null ? 0 : Math.min(archivedTo, compaction.end())),
-                                Math.min(bytes, before.dirtyBytes() + bytesFromTail)),
+                (source.hasTakenOlderCopies() ? cleaned.undone(bytes) : cleaned)
+                   .withPurgedTo(site.allowsGaps() && root != null ? purgedTo() : cleaned.thinnedTo()),
                 root,
                 Archive.needsOf(root, segments),
                 Gaps.among(segments));
+    }
+
+    private long purgedTo() {
+        return compaction == null ? view.archive().cleaned().purgedTo() : compaction.purgedTo();
+    }
+
+    /** Any copy will do for a topic that has never been thinned. */
+    private Optional<Provenance> provenanceFrom(long offset) {
+        Cleaned before = view.archive().cleaned();
+        long appliedTo = Math.max(before.purgedTo(), source.hasTakenOlderCopies() ? 0 : before.to());
+        return site.allowsGaps() && (compaction != null || before.thinnedTo() > 0)
+                ? Optional.of(new Provenance(offset, appliedTo, purgedTo()))
+                : Optional.empty();
     }
 }

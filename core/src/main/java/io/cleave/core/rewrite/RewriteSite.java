@@ -17,7 +17,7 @@ public interface RewriteSite {
 
     RewriteLimits limits();
 
-    /** Whether the format level allows an archive with {@link Gaps}. */
+    /** Whether the format level allows an archive with {@link Gaps}, and whatever else level 6 stores against a loss. */
     boolean allowsGaps();
 
     /** Runs one task at a time, off the node's thread. */

@@ -9,8 +9,13 @@ import java.util.OptionalLong;
  *
  * @param atMs when the last of those entries was, by the writer's clock
  * @param tableVersion the writer's at that time, or 0 if an earlier build made the note
+ * @param atStoreMs the same moment by the store's clock, as the writer had last read it, or 0 if it never had
  */
-public record Acknowledged(long logId, long entries, long tableEpoch, long atMs, long tableVersion) {
+public record Acknowledged(long logId, long entries, long tableEpoch, long atMs, long tableVersion, long atStoreMs) {
+    public Acknowledged(long logId, long entries, long tableEpoch, long atMs, long tableVersion) {
+        this(logId, entries, tableEpoch, atMs, tableVersion, 0);
+    }
+
     public enum Verdict {
         KEPT,
         /** Entries are gone, and an operator has said to go on without such entries. */

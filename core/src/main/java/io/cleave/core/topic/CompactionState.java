@@ -1,5 +1,6 @@
 package io.cleave.core.topic;
 
+import io.cleave.core.topic.settings.WaitingPeriod;
 import io.cleave.core.archive.Archive;
 import io.cleave.core.archive.Cleaned;
 import io.cleave.core.topic.settings.TopicSetting;
@@ -48,6 +49,13 @@ public record CompactionState(Topic topic, Archive archive) {
                     .count(cleaned.to(), setting(TopicSetting.DELETE_RETENTION_MS), nowNanos, wallMillis);
         }
         return changed;
+    }
+
+    /** Call it before the archive is replaced. If older values are back, their tombstones must wait for another pass. */
+    public void prepareFor(Archive next) {
+        if (next.cleaned().to() < archive.cleaned().to() && topic.countersIfAny() != null) {
+            topic.counters().tombstones = new WaitingPeriod();
+        }
     }
 
     /** Whether a pass might remove anything. */

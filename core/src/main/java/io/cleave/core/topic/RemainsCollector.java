@@ -1,5 +1,6 @@
 package io.cleave.core.topic;
 
+import java.util.Comparator;
 import io.cleave.core.archive.ArchiveRecords;
 import io.cleave.core.archive.Extent;
 import io.cleave.core.bytes.ByteReader;
@@ -19,34 +20,38 @@ import java.util.TreeMap;
  * order.
  *
  * <p>A batch doesn't say which life of its topic it belongs to. So it counts only if a whole copy of this life is older, by
- * its place or by its stamp, or if such a copy ends with the unbroken run of batches that it is in.
+ * its place or by its stamp, or if such a copy or a node of this life leads into the unbroken run of batches that it is in.
  */
 public final class RemainsCollector {
-    /** Batches of an unknown life, with the place and the stamp of the last. */
-    private record Run(NavigableMap<Long, Remains.Piece> pieces, RecordPosition last, long stamp) {}
+    /** Batches of an unknown life, with the stamp of the last, and the places beyond them to which their nodes lead. */
+    private record Run(NavigableMap<Long, Remains.Piece> pieces, long stamp, Set<RecordPosition> leadsTo) {}
 
     private final ArchiveRecords records;
     private final NavigableMap<Long, Remains.Piece> indexed = new TreeMap<>();
-    private final Map<RecordPosition, Remains.Piece> archived = new LinkedHashMap<>();
+    private final BlockCollector blocks;
     private final List<Run> unproved = new ArrayList<>();
-    private final Set<RecordPosition> endsOfStagedCopies = new HashSet<>();
+    private final Set<RecordPosition> ofThisLife = new HashSet<>();
     /** The batches since the last gap, while their life is unknown. */
     private NavigableMap<Long, Remains.Piece> run = new TreeMap<>();
 
-    private boolean isInLife;
+    private Set<RecordPosition> runLeadsTo = new HashSet<>();
+private boolean isInLife;
     private long runStamp;
     private long earliestStamp = Long.MAX_VALUE;
 
     public RemainsCollector(long hash, long life) {
         records = new ArchiveRecords(hash, life);
+ blocks = new BlockCollector(records);
     }
 
     /** A copy in the log of the node that held it. */
     public void held(Topic copy, long stamp) {
         if (copy.life == records.life()) {
-            earliestStamp = Math.min(earliestStamp, stamp);
+            learnFrom(copy, stamp);
             run.values().forEach(piece -> put(indexed, piece));
+            ofThisLife.addAll(runLeadsTo);
         }
+        runLeadsTo = new HashSet<>();
         run = new TreeMap<>();
         isInLife = copy.life == records.life();
     }
@@ -55,10 +60,19 @@ public final class RemainsCollector {
     public void staged(Topic copy, long stamp) {
         entriesAreMissing();
         isInLife = copy.life == records.life();
-        earliestStamp = isInLife ? Math.min(earliestStamp, stamp) : earliestStamp;
-        List<Pointer> edge = Pointer.readAll(new ByteReader(copy.index.copyOfPointers()));
-        if (isInLife && !edge.isEmpty()) {
-            endsOfStagedCopies.add(edge.get(edge.size() - 1).position());
+        if (isInLife) {
+            learnFrom(copy, stamp);
+        }
+    }
+
+    private void learnFrom(Topic copy, long stamp) {
+        // Later batches are known by their stamps.
+        if (stamp < earliestStamp) {
+            earliestStamp = stamp;
+            Pointer.readAll(new ByteReader(copy.index.copyOfPointers())).forEach(pointer -> ofThisLife.add(entryOf(pointer.position())));
+        }
+        if (copy.archive != null) {
+            blocks.published(copy.archive);
         }
     }
 
@@ -77,6 +91,7 @@ public final class RemainsCollector {
         for (Pointer child : children) {
             Remains.Piece found = pieces.get(child.offset());
             if (found == null || !found.position().equals(child.position())) {
+                children.forEach(each -> (isInLife ? ofThisLife : runLeadsTo).add(entryOf(each.position())));
                 return;
             }
             to = found.to();
@@ -88,33 +103,19 @@ public final class RemainsCollector {
 
     /** @param record a whole block of this life */
     public void block(byte[] record, RecordPosition position) {
-        List<StoredBatch> batches = records.batchesIn(record, StoredBatch::new);
-        archived.put(
-                position,
-                new Remains.Piece(
-                        batches.get(0).offset(), batches.get(batches.size() - 1).end(), Extent.BLOCK, position));
+        blocks.block(record, position);
     }
 
-    /** As {@link #indexNode}, for a directory. Parts of a catalogue are passed over. */
+    /** @param record a whole directory or part of a catalogue of this life */
     public void extents(byte[] record, RecordPosition position) {
-        List<Extent> parts = records.partsIn(record);
-        Remains.Piece first = archived.get(parts.get(0).position());
-        if (first != null
-                && parts.stream()
-                        .allMatch(part -> part.level() == Extent.BLOCK
-                                && part.position().logId() == position.logId()
-                                && archived.containsKey(part.position()))) {
-            parts.forEach(part -> archived.remove(part.position()));
-            archived.put(
-                    position,
-                    new Remains.Piece(first.from(), parts.get(parts.size() - 1).end(), Extent.DIRECTORY, position));
-        }
+        blocks.extents(record, position);
     }
 
     /** They may have held the end of one life and the beginning of another. */
     public void entriesAreMissing() {
         if (!run.isEmpty()) {
-            unproved.add(new Run(run, run.lastEntry().getValue().position(), runStamp));
+            unproved.add(new Run(run, runStamp, runLeadsTo));
+ runLeadsTo = new HashSet<>();
             run = new TreeMap<>();
         }
     }
@@ -125,10 +126,26 @@ public final class RemainsCollector {
     }
 
     public Remains result() {
-        unproved.stream()
-                .filter(each -> each.stamp() > earliestStamp || endsOfStagedCopies.contains(each.last()))
+        // Nodes lead only to what is older.
+        for (Run each : unproved.stream().sorted(Comparator.comparingLong(Run::stamp).reversed()).toList()) {
+            if (isProved(each)) {
+                earliestStamp = Math.min(earliestStamp, each.stamp());
+                ofThisLife.addAll(each.leadsTo());
+            }
+        }
+        unproved.stream().filter(this::isProved)
                 .forEach(each -> each.pieces().values().forEach(piece -> put(indexed, piece)));
-        return new Remains(List.copyOf(indexed.values()), List.copyOf(archived.values()));
+        return new Remains(List.copyOf(indexed.values()), blocks.result());
+    }
+
+    private boolean isProved(Run some) {
+        return some.stamp() > earliestStamp
+                || some.pieces().values().stream().anyMatch(piece -> ofThisLife.contains(entryOf(piece.position())));
+    }
+
+    /** A node lies in the entry of its last batch. */
+    private static RecordPosition entryOf(RecordPosition position) {
+        return new RecordPosition(position.logId(), position.entry(), 0);
     }
 
     /** After an earlier loss, offsets may have been given out again. The later use counts. */

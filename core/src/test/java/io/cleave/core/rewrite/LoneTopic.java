@@ -1,5 +1,6 @@
 package io.cleave.core.rewrite;
 
+import io.cleave.core.item.ItemCodec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.archive.Archive;
@@ -65,10 +66,20 @@ final class LoneTopic implements RewriteSite, WholeEntries {
 
     void append(int batches) {
         for (int i = 0; i < batches; i++) {
-            ByteBuffer batch = ByteBuffer.wrap(new byte[] {(byte) topic.view().end()});
-            topic.store(new Append(topic.ref(), false, Append.NO_PRODUCER, 0, -1, 1, 5, batch), log, 0);
-            log.flushEntry();
+            append(new byte[] {(byte) topic.view().end()}, 1);
         }
+    }
+
+    void append(byte[] batch, int records) {
+        topic.store(new Append(topic.ref(), false, Append.NO_PRODUCER, 0, -1, records, 5, ByteBuffer.wrap(batch)), log, 0);
+        log.flushEntry();
+    }
+
+    /** As a checkpoint or a publication does. */
+    void writeWhole() {
+        ItemCodec.write(topic, log.stamp(), log.formatLevel(), log.begin(RecordKind.TOPICS));
+        log.end();
+        log.flushEntry();
     }
 
     /** Moves all that has been written so far. */

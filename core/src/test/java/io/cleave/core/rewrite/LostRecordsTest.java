@@ -1,5 +1,6 @@
 package io.cleave.core.rewrite;
 
+import io.cleave.core.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -148,6 +149,29 @@ class LostRecordsTest {
         lone.search();
 
         assertThat(lone.remainsOf(lone.topic.hash(), 77).join().indexed()).isEmpty();
+    }
+
+    @Test
+    void aSearchTakesTheBatchesThatFollowAnyToWhichALaterCopyLeads() {
+        lone.writeWhole();
+        lose(31);
+        lone.search();
+
+        lone.rewrite(0, null);
+
+        assertThat(lone.writtenOff).containsExactly(31L);
+    }
+
+    @Test
+    void aSearchFindsBatchesToWhichOnlyALostNodeLed() {
+        lone.writeWhole();
+        lose(15);
+        lone.search();
+
+        lone.rewrite(0, null);
+
+        assertThat(lone.writtenOff).allMatch(offset -> offset <= 15);
+        KnownBug.stillShows("batches-of-no-known-life", () -> assertThat(lone.writtenOff).containsExactly(15L));
     }
 
     @Test

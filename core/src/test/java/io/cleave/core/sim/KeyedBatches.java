@@ -13,7 +13,7 @@ import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 
 /** Batches whose records have keys, in the simplest of formats. Any other {@link Batch} counts as having none. */
-final class KeyedBatches implements BatchFormat {
+public final class KeyedBatches implements BatchFormat {
     static final int NO_KEY = -1;
 
     /** No {@link Batch} has this id. */
@@ -22,9 +22,9 @@ final class KeyedBatches implements BatchFormat {
     private static final int ROW_BYTES = 1 + 4 + 1 + 4 + 8;
 
     /** @param value different for each record of a topic, also for a tombstone */
-    record Row(long offset, int key, boolean isTombstone, int value, long timestamp) {}
+    public record Row(long offset, int key, boolean isTombstone, int value, long timestamp) {}
 
-    static byte[] encode(long base, List<Row> rows) {
+    public static byte[] encode(long base, List<Row> rows) {
         ByteBuffer out =
                 ByteBuffer.allocate(Integer.BYTES + ROW_BYTES * rows.size()).putInt(MARK);
         rows.forEach(row -> out.put((byte) (row.offset() - base))
@@ -39,7 +39,7 @@ final class KeyedBatches implements BatchFormat {
         return Batch.idOf(batch) == MARK;
     }
 
-    static List<Row> rowsOf(StoredBatch batch) {
+    public static List<Row> rowsOf(StoredBatch batch) {
         List<Row> rows = new ArrayList<>();
         for (ByteBuffer in = ByteBuffer.wrap(batch.batch()).position(Integer.BYTES); in.hasRemaining(); ) {
             rows.add(new Row(batch.offset() + in.get(), in.getInt(), in.get() != 0, in.getInt(), in.getLong()));

@@ -46,6 +46,7 @@ public final class WriterWitness implements AutoCloseable {
 
     private final StoreSession store;
     private final ChainStore chains;
+ private final StoreClock storeClock;
     private final Supplier<Table> tables;
     private final AcknowledgedFile file;
     private final LossFolder losses;
@@ -65,6 +66,7 @@ public final class WriterWitness implements AutoCloseable {
         this.store = store;
         this.tables = tables;
         chains = new ChainStore(store);
+ storeClock = new StoreClock(chains, scheduler);
         file = new AcknowledgedFile(dataDir);
         losses = new LossFolder(dataDir);
     }
@@ -117,12 +119,19 @@ public final class WriterWitness implements AutoCloseable {
             saved.forEach(this::keep);
             loaded = true;
         }
+        if (table.formatLevel() >= FormatLevel.SIXTH && !entriesByLog.isEmpty()) {
+            CompletableFuture<?> read = storeClock.readIfDue();
+            // A node has just used the store when its log begins. No later note waits for it.
+            if (lastSeen.isEmpty()) {
+                scheduler.await(read);
+            }
+        }
         entriesByLog.forEach((logId, entries) -> {
             if (entries > lastSeen.getOrDefault(logId, 0L)) {
                 unsettled.put(
                         logId,
                         new Acknowledged(
-                                logId, entries, table.tableEpoch(), System.currentTimeMillis(), table.version()));
+                                logId, entries, table.tableEpoch(), System.currentTimeMillis(), table.version(), storeClock.millis()));
             }
         });
         lastSeen = entriesByLog;
@@ -172,7 +181,7 @@ public final class WriterWitness implements AutoCloseable {
                                 + " Its topics may lack records up to that time, and give their offsets out again")
                         .formatted(
                                 Incarnation.ofLog(log.logId()), end, log.entries(), Instant.ofEpochMilli(log.atMs()));
-        switch (log.against(end, table, isOfEndedEpoch ? epochWentOnAtMs() : OptionalLong.empty())) {
+        switch (log.against(end, table, isOfEndedEpoch ? epochWentOnAtMs(log) : OptionalLong.empty())) {
             case KEPT -> {}
             case GIVEN_UP -> LOG.warn("as part of a loss that an operator accepted, {}", finding);
             case LOST -> losses.report("writer-of-log-" + log.logId(), finding);
@@ -181,15 +190,18 @@ public final class WriterWitness implements AutoCloseable {
     }
 
     /**
-     * By this node's clock. The commit's age gives that however far the clocks are apart, and its date does if this clock has been
-     * set since. The earlier counts, which errs towards a report.
+     * By this node's clock at the time of the note. The commit's age gives that however far the clocks are apart, its date does if this clock has been
+     * set since, and the store's time does in both cases. The earliest counts, which errs towards a report.
      */
-    private OptionalLong epochWentOnAtMs() throws InterruptedException, ExecutionException, TimeoutException {
+    private OptionalLong epochWentOnAtMs(Acknowledged note) throws InterruptedException, ExecutionException, TimeoutException {
         long first = store.trust().epochBeganAt() + 1;
         Optional<Long> byDate = scheduler.await(chains.commit(first)).map(Commit::atMs);
         Optional<Long> byAge =
                 scheduler.await(chains.millisSinceCommit(first)).map(age -> System.currentTimeMillis() - age);
-        return Stream.concat(byDate.stream(), byAge.stream())
+        Optional<Long> byStore = scheduler.await(chains.storeMillisOfCommit(first))
+                .filter(written -> note.atStoreMs() > 0)
+                .map(written -> written - note.atStoreMs() + note.atMs());
+        return Stream.of(byDate, byAge, byStore).flatMap(Optional::stream)
                 .mapToLong(Long::longValue)
                 .min();
     }

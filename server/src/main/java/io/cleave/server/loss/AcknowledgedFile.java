@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /**
- * A node's note of what it has acknowledged: one line with a checksum, the cluster's id, and five numbers for each log.
- * Earlier builds write and read only the first four.
+ * A node's note of what it has acknowledged: one line with a checksum, the cluster's id, and six numbers for each log.
+ * Earlier builds write and read only the first four or five.
  * It is written in place and never synced, so that it costs the disk's own syncs nothing. An older note is still true, and
  * a damaged one counts as missing.
  */
@@ -45,14 +45,14 @@ public final class AcknowledgedFile {
                         numbers.get(1),
                         numbers.get(2),
                         numbers.get(3),
-                        numbers.size() > 4 ? numbers.get(4) : 0))
+                        numbers.size() > 4 ? numbers.get(4) : 0, numbers.size() > 5 ? numbers.get(5) : 0))
                 .toList();
     }
 
     public void write(String clusterId, Collection<Acknowledged> logs) throws IOException {
         String body = logs.stream()
                 .map(log -> " " + log.logId() + "," + log.entries() + "," + log.tableEpoch() + "," + log.atMs() + ","
-                        + log.tableVersion())
+                        + log.tableVersion() + "," + log.atStoreMs())
                 .collect(Collectors.joining("", clusterId, ""));
         Files.writeString(file, checked(body) + "\n", ISO_8859_1, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     }

@@ -105,9 +105,7 @@ class GivenUpWriterTest {
         witnesses.writerNotes(log.save(1));
         witnesses.clockIsSetForward(Duration.ofMinutes(10));
 
-        List<String> reports = witnesses.writerReports(tableOfANewEpoch());
-        KnownBug.stillShows(
-                "cut-off-nodes-outlive-their-epoch", () -> assertThat(reports).hasSize(1));
+        assertThat(witnesses.writerReports(tableOfANewEpoch())).hasSize(1);
     }
 
     private Table tableOfANewEpoch() {

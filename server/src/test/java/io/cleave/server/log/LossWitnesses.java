@@ -70,7 +70,7 @@ final class LossWitnesses {
                                         note.entries(),
                                         note.tableEpoch(),
                                         note.atMs() - step.toMillis(),
-                                        note.tableVersion()))
+                                        note.tableVersion(), note.atStoreMs()))
                                 .toList());
     }
 

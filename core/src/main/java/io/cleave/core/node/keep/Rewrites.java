@@ -1,5 +1,6 @@
 package io.cleave.core.node.keep;
 
+import io.cleave.core.topic.CompactionState;
 import io.cleave.core.archive.Archive;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.LostEntryException;
@@ -239,7 +240,8 @@ final class Rewrites {
                         }
                         state.unfed.enrol(topic);
                         topic.deleteBefore(start);
-                        topic.keepWith(rewritten);
+                        if (archive != null) { new CompactionState(topic, archive).prepareFor(rewritten); }
+ topic.keepWith(rewritten);
                         if (ages != null) {
                             TopicRetention.takeOverAges(topic, ages);
                         }

@@ -64,7 +64,7 @@ final class RecordReader {
     private final int maxBytes;
     private final long startedAtNanos;
     private final List<PollResult> expired = new ArrayList<>();
-private final List<PollResult> atALoss = new ArrayList<>();
+private final List<Taker> atALoss = new ArrayList<>();
 
     private volatile long awaitedFromNanos;
     private long locatedAtNanos;
@@ -76,7 +76,7 @@ private final List<PollResult> atALoss = new ArrayList<>();
     private long wastedBytes;
     private int lateFailures;
     private boolean full;
- private boolean mayPassLosses = true;
+ 
 
     RecordReader(LogReader logs, Clock clock, Executor thread, FetchedBytes memory, int maxBytes) {
         this.logs = logs;
@@ -147,9 +147,9 @@ private final List<PollResult> atALoss = new ArrayList<>();
             boolean isThin = turn.getKey() == Turn.STARVED || (turn.getKey() == Turn.URGENT && urgentIsThin);
             int part = isThin ? Shares.FEW_TOPICS : 2;
             all = all.thenCompose(before -> takeTurn(
-                    turn.getKey(), turn.getValue(), leavesRoom ? keptBytes + (maxBytes - keptBytes) / part : maxBytes));
+                    turn.getKey(), turn.getValue(), leavesRoom ? keptBytes + (maxBytes - keptBytes) / part : maxBytes)).thenCompose(taken -> readPastLosses());
         }
-        return all.thenCompose(read -> readPastLosses()).thenCompose(read -> findAborts(backlogs))
+        return all.thenCompose(read -> findAborts(backlogs))
                 .thenCompose(read -> after(
                         allOf(expired.stream()
                                 .map(topic -> topic.findStart(logs))
@@ -174,10 +174,12 @@ private final List<PollResult> atALoss = new ArrayList<>();
 
     /** One batch takes each of these readers past the records that were given up. */
     private CompletableFuture<Void> readPastLosses() {
-        synchronized (this) { mayPassLosses = false; }
- return atALoss.isEmpty()
-                ? DONE
-                : after(allOf(atALoss.stream().map(topic -> new Taker(topic).copy(1)).toList()), () -> DONE);
+        if (atALoss.isEmpty()) {
+            return DONE;
+        }
+        List<Taker> takers = List.copyOf(atALoss);
+        atALoss.clear();
+        return after(allOf(takers.stream().map(Taker::passLoss).toList()), () -> DONE);
     }
 
     private CompletableFuture<Void> findAborts(List<PollResult> topics) {
@@ -297,10 +299,17 @@ private final List<PollResult> atALoss = new ArrayList<>();
         private final PollResult topic;
         private long expectedBytes;
         private boolean closed;
+ private boolean isPassingLoss;
  
 
         Taker(PollResult topic) {
             this.topic = topic;
+        }
+
+        CompletableFuture<Boolean> passLoss() {
+            isPassingLoss = true;
+            closed = false;
+            return copy(1);
         }
 
         CompletableFuture<Boolean> copy(int bytes) {
@@ -343,8 +352,7 @@ private final List<PollResult> atALoss = new ArrayList<>();
                         // After a restore it may have expired, which the topic's start shows.
                         expired.add(topic);
                     }
-                    if (LostEntryException.caused(cause) && !topic.hasRecords() && mayPassLosses) {
-                        atALoss.add(topic);
+                    if (LostEntryException.caused(cause) && !topic.hasRecords() && !isPassingLoss) { atALoss.add(this);
                     } else {
                         topic.unreadable();
                     }

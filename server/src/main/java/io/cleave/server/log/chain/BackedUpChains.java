@@ -47,10 +47,15 @@ public final class BackedUpChains {
         return new BackedUpChains(backup)
                 .chains.entrySet().stream()
                         .filter(log -> table.mayReplay(Incarnation.ofLog(log.getKey())))
-                        .map(log -> new BackupMark.Replayed(
-                                log.getKey(),
-                                log.getValue().replayFrom(),
-                                log.getValue().lastLedgerId()))
-                        .toList();
+                        .map(log -> replayOf(log.getKey(), log.getValue())).toList();
+    }
+
+    public static BackupMark.Replayed replayOf(long logId, Chain chain) {
+        long firstLedgerId = chain.ledgers().stream()
+                .filter(ledger -> ledger.isOpen() || ledger.end() > chain.replayFrom())
+                .mapToLong(Ledger::id)
+                .findFirst()
+                .orElse(0);
+        return new BackupMark.Replayed(logId, chain.replayFrom(), firstLedgerId, chain.lastLedgerId());
     }
 }

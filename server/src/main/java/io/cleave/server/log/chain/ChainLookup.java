@@ -1,5 +1,6 @@
 package io.cleave.server.log.chain;
 
+import org.jspecify.annotations.Nullable;
 import io.cleave.core.table.Incarnation;
 import io.cleave.server.log.time.Scheduler;
 import java.util.HashSet;
@@ -18,9 +19,13 @@ public final class ChainLookup {
     private final Scheduler scheduler;
     private final Map<Integer, TreeSet<Long>> logsByNode;
     private final Set<Long> read = new HashSet<>();
+ private final List<Long> logIds;
+ private @Nullable BackupPins pins;
+ private boolean hasKeptAnyForBackup;
 
     public ChainLookup(List<Long> logIds, ChainStore chains, Scheduler scheduler) {
-        this.chains = chains;
+        this.logIds = logIds;
+this.chains = chains;
         this.scheduler = scheduler;
         logsByNode = logIds.stream()
                 .collect(Collectors.groupingBy(
@@ -48,9 +53,37 @@ public final class ChainLookup {
         return logId.isEmpty() ? Optional.empty() : chain(logId.get()).ledger(ledgerId);
     }
 
-    public boolean hasExpired(long ledgerId) throws InterruptedException, ExecutionException, TimeoutException {
+    /** Whether it may be deleted: it has left its chain, and the newest backup doesn't need it. */
+ public boolean hasExpired(long ledgerId) throws InterruptedException, ExecutionException, TimeoutException {
+        boolean hasLeft = hasLeftItsChain(ledgerId);
+        boolean isPinned = hasLeft && pinnedFrom(ledgerId) < Long.MAX_VALUE;
+        hasKeptAnyForBackup |= isPinned;
+        return hasLeft && !isPinned;
+    }
+
+    public boolean hasKeptAnyForBackup() {
+        return hasKeptAnyForBackup;
+    }
+
+    /** For a ledger that hasn't expired: the entries before this one may be deleted. */
+    public long neededFrom(long ledgerId) throws InterruptedException, ExecutionException, TimeoutException {
+        return Math.min(
+                pinnedFrom(ledgerId),
+                hasLeftItsChain(ledgerId)
+                        ? Long.MAX_VALUE
+                        : ledger(ledgerId).filter(ledger -> !ledger.isOpen()).map(Ledger::first).orElse(0L));
+    }
+
+    private boolean hasLeftItsChain(long ledgerId) throws InterruptedException, ExecutionException, TimeoutException {
         Optional<Long> logId = logOf(ledgerId);
         boolean dropped = logId.isPresent() && chain(logId.get()).hasDropped(ledgerId);
         return dropped || chains.removed().hasLedger(ledgerId);
+    }
+
+    private long pinnedFrom(long ledgerId) throws InterruptedException, ExecutionException, TimeoutException {
+        if (pins == null) {
+            pins = new BackupPins(scheduler.await(chains.recentBackup()), this, chains, logIds);
+        }
+        return pins.pinnedFrom(ledgerId);
     }
 }

@@ -179,9 +179,17 @@ public final class ChainStore {
 
     /** By the store's clock alone, which takes a write. Empty if the store doesn't keep that commit. */
     public CompletableFuture<Optional<Long>> millisSinceCommit(long version) {
-        return timed(store.get(layout.commit(version)))
-                .thenCompose(commit ->
-                        touchClock(store).thenApply(now -> commit.map(data -> now - data.writtenAtMs())));
+        return storeMillisOfCommit(version)
+                .thenCompose(written -> storeMillis().thenApply(now -> written.map(then -> now - then)));
+    }
+
+    public CompletableFuture<Optional<Long>> storeMillisOfCommit(long version) {
+        return timed(store.get(layout.commit(version))).thenApply(commit -> commit.map(Znodes.Data::writtenAtMs));
+    }
+
+    /** The store's clock, which takes a write. */
+    public CompletableFuture<Long> storeMillis() {
+        return touchClock(store);
     }
 
     /** A moment from the chain's last write on. */

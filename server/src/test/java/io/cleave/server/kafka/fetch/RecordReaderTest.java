@@ -2,7 +2,7 @@ package io.cleave.server.kafka.fetch;
 
 import org.apache.kafka.common.protocol.Errors;
 import io.cleave.core.log.LostEntryException;
-import io.cleave.core.log.WholeEntries;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.Clock;
@@ -356,7 +356,12 @@ class RecordReaderTest implements Clock, Logs.Listener {
     }
 
     private PollResult readWithout(int firstEntries, RuntimeException failure, Topic topic) {
-        LogReader lacking = new WholeEntries() {
+        LogReader lacking = new LogReader() {
+            @Override
+            public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
+                return readEntry(logId, entry).thenCompose(whole -> logs.readRecord(logId, entry, position));
+            }
+
             @Override
             public CompletableFuture<byte[]> readEntry(long logId, long entry) {
                 return entry < firstEntries ? CompletableFuture.failedFuture(failure) : logs.readEntry(logId, entry);

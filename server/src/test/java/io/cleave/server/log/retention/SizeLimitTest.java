@@ -1,5 +1,6 @@
 package io.cleave.server.log.retention;
 
+import io.cleave.server.log.chain.BackedUpChains;
 import static io.cleave.server.log.LogCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -233,6 +234,35 @@ class SizeLimitTest {
         assertThat(lastSweeper.awaitsBackup()).isFalse();
     }
 
+    /** The checkpoint's topics have their records in an earlier owner's log, which lies on other disks. */
+    @Test
+    void theNewestBackupsCheckpointStaysOnDiskWhileAnyLogHasEntriesFromBeforeIt() throws Exception {
+        WrittenLog quiet = close(1, cluster.write(1).save(1));
+        cluster.chains.update(quiet.id, chain -> chain.withEach(ledger -> ledger.without(DISK))).join();
+        store().forget(cluster.lastLedger(quiet).id());
+        cluster.members.retain(new Retention(Retention.DEFAULT.ageMs(), 1L << 40));
+        WrittenLog log = fillFiles(cluster.write(0), 3);
+        long backedUp = log.appended;
+        long ledgerId = cluster.lastLedger(log).id();
+        markBackup(log, 10);
+        cluster.chains.update(log.id, chain -> chain.wantingRelease(backedUp)).join();
+        eventually().until(() -> cluster.lastLedger(log).first() == backedUp);
+        close(0, fillFiles(log, 5));
+
+        limitTo(12);
+
+        assertThat(cluster.chain(log).firstKept()).isBetween(28L, 32L);
+        assertThat(store().firstMissing(ledgerId, 10)).isEqualTo(backedUp);
+        assertThat(store().firstMissing(ledgerId, 9)).isEqualTo(9);
+ // Beside the checkpoint's file, the one in which the limit ends stays whole.
+assertThat(bytesOnDisk()).isLessThan((12L + 2 * ENTRIES_PER_FILE) * ENTRY_BYTES);
+
+        cluster.chains.update(quiet.id, chain -> chain.dropBelow(1, false, 1)).join();
+        limitTo(12);
+
+        assertThat(store().ledgers()).doesNotContain(ledgerId);
+    }
+
     @Test
     void aRoundThatMayWaitForABackupIsAskedForAheadOfTheLimit() throws Exception {
         WrittenLog log = close(0, fillFiles(cluster.write(0), 8));
@@ -248,8 +278,7 @@ class SizeLimitTest {
     }
 
     private void markBackup(WrittenLog log, long checkpoint) throws Exception {
-        var replayed = new BackupMark.Replayed(
-                log.id, checkpoint, cluster.lastLedger(log).id());
+        var replayed = BackedUpChains.replayOf(log.id, cluster.chain(log).checkpointed(checkpoint));
         cluster.markBackup(new BackupMark(cluster.members.table().version(), 1, List.of(replayed)));
     }
 

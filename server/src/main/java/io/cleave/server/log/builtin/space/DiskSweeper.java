@@ -83,8 +83,8 @@ public final class DiskSweeper implements Sweeper {
         if (cuts) {
             SizeLimiter limiter = new SizeLimiter(node, table, chains, lookup, bookie, scheduler);
             wantedForSize = limiter.dropOldest(keptStretches(retention, lookup));
-            isHeld = limiter.isHeldByBackup();
             forgetExpiredLedgers(store.ledgers(), lookup, table);
+ isHeld = limiter.isHeldByBackup() || lookup.hasKeptAnyForBackup();
         }
         if (scrapes) {
             deleteEmptiedFiles(retention, lookup);
@@ -182,9 +182,9 @@ public final class DiskSweeper implements Sweeper {
         Map<Long, Long> lowestByLedger = new TreeMap<>();
         stretches(retention).forEach(stretch -> lowestByLedger.merge(stretch.ledgerId(), stretch.lowest(), Math::min));
         for (Map.Entry<Long, Long> lowest : lowestByLedger.entrySet()) {
-            Ledger ledger = lookup.ledger(lowest.getKey()).orElse(null);
-            if (ledger != null && !ledger.isOpen() && lowest.getValue() < ledger.first()) {
-                store.forgetBelow(ledger.id(), ledger.first());
+            long neededFrom = lookup.neededFrom(lowest.getKey());
+            if (lowest.getValue() < neededFrom && !lookup.hasExpired(lowest.getKey())) {
+                store.forgetBelow(lowest.getKey(), neededFrom);
             }
         }
         return stretches(retention);
