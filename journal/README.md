@@ -60,7 +60,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [librdkafka and kafka-python stopped for good in a tier of gateways, although one was up](bugs/gateway-tier-strands-clients.md) | partly fixed |
 | [Above 250,000 listed topics, Sarama and aiokafka can't start](bugs/many-topics-lock-clients-out.md) | open |
 | [A move reordered the records of a librdkafka producer with default settings](bugs/plain-producers-reorder-in-moves.md) | partly fixed |
-| [After a restore, one replaced disk kept ordinary topics from being read from their start](bugs/replaced-disk-blocks-restored-readers.md) | open |
+| [Batches between two lost stretches of a log are lost too, if nothing shows their topic's life](bugs/batches-of-no-known-life.md) | partly fixed |
 | [A machine that is slow but still heard keeps its partitions](bugs/slow-machine-keeps-its-partitions.md) | open |
 | [A client with a home node can get a high watermark of -1, or an old one](bugs/home-gives-no-high-watermark.md) | partly fixed |
 | [On BookKeeper, records couldn't be read while the metadata store was away](bugs/bookkeeper-reads-need-the-store.md) | a limit of the fault model |
@@ -554,6 +554,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [With a zone down, a log stayed on its writer's own disk after a neighbour's pause](bugs/zone-down-log-stays-on-own-disk.md) | fixed |
 | [A waiting carrier held up other families' carriers](bugs/carrier-stalls-other-carriers.md) | fixed |
 | [After an accepted loss, a node that had a lost ledger couldn't be drained](bugs/drain-never-ends-after-loss.md) | fixed |
+| [After a restore, one replaced disk kept ordinary topics from being read from their start](bugs/replaced-disk-blocks-restored-readers.md) | fixed |
+| [A compacted topic's lost catalogue took blocks that had sound copies](bugs/lost-catalogue-takes-whole-blocks.md) | fixed |
 | [The steps for a migration and a second site still lost or skipped records](bugs/mirror-steps-miss-cases.md) | fixed |
 | [A new feed filled slow links with repeated offers](bugs/new-feed-jams-limited-links.md) | fixed |
 | [Cleave's client held other topics' appends behind a waiting carrier](bugs/own-client-waits-behind-carrier.md) | fixed |

@@ -27,8 +27,7 @@ None of the rejected options was measured, and neither was the time that a searc
 ## What is left
 
 - A topic whose every whole copy is lost or has expired has no name, so its later batches can't be served. That takes an owner that dies before it has finished its next checkpoint.
-- Batches that no whole copy of their topic vouches for are written off with a lost node, since they may belong to a deleted topic of the same name.
-- A compacted topic whose catalogue is lost loses the part that has been compacted.
+- [Batches of no known life](bugs/batches-of-no-known-life.md) are written off with a lost node, since they may belong to a deleted topic of the same name.
+- A compacted topic [keeps the blocks of a lost catalogue](bugs/lost-catalogue-takes-whole-blocks.md), unless they could bring a deleted key back.
 - Where an earlier restore had offsets given out again, a search prefers the later log's batch. If that one is lost too, it can find the one that the restore gave up.
 - The BookKeeper engine neither searches nor checks its kept topics at once.
-- Readers of an ordinary topic still fail at its lost records, and aren't moved past them.

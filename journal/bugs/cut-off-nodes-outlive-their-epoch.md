@@ -28,5 +28,7 @@ The first call still changes nothing, so a refusal there costs no node. A refusa
 
 A node that is wrongly declared stopped, or whose firewall rejects connections, can't be told from a stopped one: the command receives the same bytes. Trusting no refused connection would only have every operator declare every node.
 
-**Still open.** Such a node's report is missing if its clock is set forward before it compares its note. A monotonic clock wouldn't outlast a reboot, and reporting every log that ends early would fail the status after every restore.
-Neither was built. `GivenUpWriterTest.itReportsThoughItsClockHasBeenSet…` is marked as expected to fail.
+**A clock that is set forward.** Such a node's report was missing if its slow clock was corrected before it compared its note. A monotonic clock wouldn't outlast a reboot, so from level 6 on the note also has the store's time, counted on from the last reading (`StoreClock`).
+It costs each node one write to the store in half an hour. `GivenUpWriterTest.itReportsThoughItsClockHasBeenSet…` shows it.
+
+**Still open.** The loss itself, after a wrong declaration, for the reason above. `GivenUpWriterTest.aWriterThatWasWronglyDeclared…` is marked as expected to fail.

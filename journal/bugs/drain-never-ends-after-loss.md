@@ -12,4 +12,11 @@ Status: fixed.
 
 **Test.** `GivenUpDisksTest.aNodeWhoseCopyWasGivenUp…`.
 
-**What is left.** The status still reports lost ledgers until they expire, as the runbook says. A node that really holds a part of one still can't be drained until then.
+**The rest.** The status still reported lost ledgers until they expired, and a node that held a part of one couldn't be drained. Repair stopped at the first lost entry, so that part also kept its single copy.
+From format level 6 on, repair [records the holes](../../docs/internals/losses.md#holes-in-a-ledger) in the chain and copies the rest. Storing a marker for each lost entry on the bookies was rejected, since an entry must have the same bytes everywhere.
+
+Before an entry counts as lost, every live node is asked for it, since a copy that the chain has forgotten may be the last (`GivenUpDisksTest.aSurplusCopy…`).
+
+A healthy status beside consumers that fail for good would have been worse than before. So readers of ordinary topics now pass records that were given up, as those of long-lived ones did. A Kafka consumer isn't told, since the protocol has no way that doesn't reset its position.
+
+`GivenUpDisksTest.whatIsLeftOfALedger…`, `GivenUpDisksSimulationTest`, `TopicStartTest.readersAndSearches…` and `RecordReaderTest.aReaderOfAnOrdinaryTopic…` show it.

@@ -24,3 +24,6 @@ it, but then no log could be closed after a machine is lost.
 The lease holder alone wouldn't do, since its machine may be one of the two, and the store would get a synced write from every node each second.
 It costs a busy node up to eight small messages a second, and one loss can make three reports. If only two machines are running, no third can know, and neither can it of the last fraction of a second.
 `TwoBadDisksTest.anotherNodeReportsIt…` and `NoteSenderTest` show it.
+
+**What stays silent.** With no third machine running, every byte that any server holds afterwards is from before those records, so no server can know. Refusing appends while a machine is down would break the promise to serve then.
+`TwoBadDisksTest.aLossIsReportedThoughNoThirdMachine…` is marked as expected to fail.

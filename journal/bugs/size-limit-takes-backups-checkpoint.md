@@ -14,4 +14,8 @@ Status: fixed.
 
 **Cost.** After a last backup a disk can exceed the limit for a while, by up to the limit itself. If it fills first, it waits for another backup or for `cleave table forget-backup`.
 
-Holding until the next backup was rejected, since one backup would switch the limit off for a whole retention. So a backup that the limit has overtaken on some disk counts as expired, like one that is older than the retention. In a large cluster its restore can then also lack old records that lie on quieter disks, as the restore's forecast says. A mark that an earlier version left holds nothing against the limit.
+Holding until the next backup was rejected, since a chain loses only its front, and one backup would switch the limit off for a whole retention.
+
+**The rest.** Once the limit had overtaken the backup on one disk, the checkpoint went, although it still led to records on quieter disks. Now the chain drops it, but the disks keep it, up to the end of the backup's last ledger (`BackupPins`).
+It goes when no log has an entry from before the backup, or with the next backup. A disk exceeds the limit by that much meanwhile. Repair and drains don't copy such entries, and a mark that an earlier version left keeps none.
+`SizeLimitTest.theNewestBackupsCheckpointStaysOnDisk…` shows it.

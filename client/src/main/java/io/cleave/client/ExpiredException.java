@@ -1,6 +1,6 @@
 package io.cleave.client;
 
-/** The records that a reader wanted next were older than the cluster's retention, and are gone for good. */
+/** The records that a reader wanted next were older than the cluster's retention, or lay on disks that an operator has given up. */
 public final class ExpiredException extends CleaveException {
     private static final long serialVersionUID = 1;
 

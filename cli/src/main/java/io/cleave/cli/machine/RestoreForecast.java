@@ -14,7 +14,7 @@ final class RestoreForecast {
     static String of(Instant taken, Instant now) {
         return ("This backup is %s old. What was acknowledged after %s may be lost."
                         + " What the retention or a size limit has deleted since stays deleted, and either may have been tightened."
-                        + " If a size limit has taken a node's last checkpoint before the backup, its topics lose their younger records too."
+                        + " If a size limit has taken a node's last checkpoint before a backup that wasn't the newest, or under an earlier version, its topics lose their younger records too."
                         + " A backup that is older than the retention has been may lack the topics themselves, and groups' offsets."
                         + " Old copies of rewritten records are kept only for the newest backup. So if a later one has been taken,"
                         + " 'cleave table forget-backup' has been run, or the cluster ran a version without that command,"

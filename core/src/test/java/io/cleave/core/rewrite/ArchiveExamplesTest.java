@@ -1,5 +1,10 @@
 package io.cleave.core.rewrite;
 
+import io.cleave.core.log.RecordKind;
+import io.cleave.core.topic.StoredBatch;
+import io.cleave.core.log.EntryHeader;
+import io.cleave.core.archive.Provenance;
+import io.cleave.core.archive.ArchiveRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.Examples;
@@ -45,6 +50,11 @@ class ArchiveExamplesTest {
     private static final Archive WITH_A_GAP =
             new Archive(1, 9, 90, Cleaned.NOTHING, Extent.gap(4, 9, 5), List.of(), new Gaps(4, 9));
 
+    private static final Archive WITH_PURGES =
+            new Archive(1, 9, 90, new Cleaned(8, 9, 0, 6, 7, 3), Extent.gap(4, 9, 5), List.of(), new Gaps(4, 9));
+    private static final ArchiveRecords RECORDS = new ArchiveRecords(11, 77);
+    private static final Provenance PROVENANCE = new Provenance(2, 8, 3);
+
     @BeforeAll
     static void write() throws IOException {
         examples().saveIfRegenerating();
@@ -73,6 +83,12 @@ class ArchiveExamplesTest {
 
             if (examples.containsKey("gap")) {
                 assertThat(Archive.read(new ByteReader(examples.get("gap")))).isEqualTo(WITH_A_GAP);
+            }
+            if (examples.containsKey("purges")) {
+                assertThat(Archive.read(new ByteReader(examples.get("purges")))).isEqualTo(WITH_PURGES);
+                logs.entries.add(Objects.requireNonNull(examples.get("provenance")));
+                byte[] block = logs.readRecord(LoneTopic.LOG, logs.entries.size() - 1, EntryHeader.BYTES).join();
+                assertThat(RECORDS.blockIn(block, StoredBatch::new).provenance()).isEqualTo(PROVENANCE);
             }
             assertThat(topic.settings()).isEqualTo(SETTINGS);
             assertThat(LoneTopic.read(topic.view(), logs))
@@ -103,6 +119,17 @@ class ArchiveExamplesTest {
         }
         ByteWriter withGap = new ByteWriter(0);
         WITH_A_GAP.writeTo(withGap);
-        return written.add("gap", withGap.toBytes());
+        ByteWriter withPurges = new ByteWriter(0);
+        WITH_PURGES.writeTo(withPurges);
+        return written.add("gap", withGap.toBytes()).add("purges", withPurges.toBytes()).add("provenance", entryWithProvenance());
+    }
+
+    private static byte[] entryWithProvenance() {
+        LoneTopic lone = new LoneTopic();
+        lone.log.raiseFormatLevel(FormatLevel.SIXTH);
+        ByteWriter block = RECORDS.begin();
+        ArchiveRecords.addBatch(block, 4, 1, new byte[] {4});
+        ArchiveRecords.addProvenance(block, PROVENANCE);
+        return lone.entries.get((int) lone.write(RecordKind.BLOCK, ArchiveRecords.finish(block)).join().entry());
     }
 }

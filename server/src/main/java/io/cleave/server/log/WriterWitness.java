@@ -109,7 +109,7 @@ public final class WriterWitness implements AutoCloseable {
         });
     }
 
-    private void note(Map<Long, Long> entriesByLog) throws IOException {
+    private void note(Map<Long, Long> entriesByLog) throws IOException, InterruptedException, ExecutionException, TimeoutException {
         Table table = tables.get();
         if (table.version() == 0) {
             return;

@@ -52,7 +52,7 @@ public final class AcknowledgedFile {
     public void write(String clusterId, Collection<Acknowledged> logs) throws IOException {
         String body = logs.stream()
                 .map(log -> " " + log.logId() + "," + log.entries() + "," + log.tableEpoch() + "," + log.atMs() + ","
-                        + log.tableVersion() + "," + log.atStoreMs())
+                        + log.tableVersion() + (log.atStoreMs() == 0 ? "" : "," + log.atStoreMs()))
                 .collect(Collectors.joining("", clusterId, ""));
         Files.writeString(file, checked(body) + "\n", ISO_8859_1, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     }

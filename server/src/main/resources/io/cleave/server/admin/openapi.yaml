@@ -679,6 +679,7 @@ components:
         fewest_copies: {type: integer}
         unspread_ledgers: {type: integer, description: "ledgers that have all their copies, but in too few zones"}
         longest_unscrubbed_ms: {type: integer, description: "the longest that any copy has gone without being read back"}
+        awaited_disks: {type: array, items: {type: integer}, description: "nodes whose replaced disks may hold the last copies of some records"}
         awaited: {type: array, items: {type: integer}, description: "nodes that are down and hold a copy of a short ledger"}
         draining: {type: object, additionalProperties: {type: integer}, description: "by draining node, the ledgers that still count on it"}
         storage_problems: {type: array, items: {type: string}, description: "with log.engine=bookkeeper, what is wrong with the BookKeeper cluster"}

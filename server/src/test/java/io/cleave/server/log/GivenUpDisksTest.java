@@ -96,6 +96,22 @@ class GivenUpDisksTest {
         }
     }
 
+    /** Repair made such a copy again while its node was away, and the chain forgot it. */
+    @Test
+    void aSurplusCopyOutlivesTheDisksThatTheChainLists(@TempDir Path folder) throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = cluster.write(0).save(1);
+            log.abandon();
+            cluster.newLogs().close(log.id).join();
+            cluster.addNodes(1);
+            cluster.storeCopy(3, log, 0);
+
+            giveUpAllDisks(cluster);
+
+            log.checkReadable(cluster.newLogs(), 1);
+        }
+    }
+
     @Test
     void anEndedLedgerIsSoundUntilItHasNoWholeCopy(@TempDir Path folder) throws Exception {
         try (LogCluster cluster = new LogCluster(folder, 3)) {

@@ -61,6 +61,15 @@ class GivenUpWriterTest {
         eventually().during(Duration.ofSeconds(1)).until(() -> log.durable == ENTRIES);
     }
 
+    @Test
+    void aWriterThatWasWronglyDeclaredStoppedAcknowledgesNothingMore() throws Exception {
+        cluster.restart(2);
+
+        log.save(1);
+
+        KnownBug.stillShows("cut-off-nodes-outlive-their-epoch", () -> assertThat(log.durable).isEqualTo(ENTRIES));
+    }
+
     /** So an operator must declare such nodes stopped. */
     @Test
     void whileTwoOfItsBookiesAreCutOffWithItItGoesOnAndReportsThatWhenItIsBack(@TempDir Path folder) throws Exception {

@@ -1,5 +1,7 @@
 package io.cleave.server.log;
 
+import java.util.List;
+import io.cleave.core.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -66,6 +68,21 @@ class TwoBadDisksTest {
                 .singleElement()
                 .asString()
                 .contains("ends after 10 entries", "at least 20");
+    }
+
+    /** The third machine was down, so the only notes have gone back with the two disks. */
+    @Test
+    void aLossIsReportedThoughNoThirdMachineWasRunning(@TempDir Path elsewhere) throws Exception {
+        cluster.restartFrom(0, first);
+        cluster.restartFrom(1, second);
+        assertThat(close()).isEqualTo(10);
+
+        LossWitnesses withoutNotes = new LossWitnesses(cluster, elsewhere);
+        for (int node = 0; node < 3; node++) {
+            withoutNotes.diskReports(node, cluster.members.table());
+        }
+        List<String> reports = withoutNotes.writerReports(log);
+        KnownBug.stillShows("kb6-two-bad-disks-of-a-ledger", () -> assertThat(reports).isNotEmpty());
     }
 
     @Test

@@ -121,6 +121,11 @@ public final class Client {
         return isLibrdkafka();
     }
 
+    /** It goes on from the start that an out-of-range answer names. Others would reset their positions to an end of the topic. */
+    public boolean isToldOfGaps() {
+        return shown.software == Software.CLEAVE;
+    }
+
     /** kafka-python 2.0 throws from its poll if a partition's answer has a batch but no record. Sarama, with this version too, ignores it. */
     public boolean failsAtBatchWithoutRecords() {
         return request == ApiKeys.FETCH && version == 4 && !recoversFromRefusals() && !isLibrdkafka();

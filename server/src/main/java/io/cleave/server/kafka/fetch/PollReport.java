@@ -41,7 +41,9 @@ record PollReport(
         boolean redirected = findings.stream().anyMatch(PollResult::isElsewhere)
                 && api.ringUpdates().attach(request, response);
         List<Delivery> deliveries = new ArrayList<>(findings.size());
-        for (PollResult finding : findings) {
+        boolean tellsOfLosses = !mode.isForGateway() && request.client().isToldOfGaps();
+ for (PollResult finding : findings) {
+ if (tellsOfLosses) { finding.tellOfLoss(); }
             boolean isLeftOut = incremental && !finding.cursor().isWorthSending(finding);
             finding.cursor().reported(finding);
             if (isLeftOut) {

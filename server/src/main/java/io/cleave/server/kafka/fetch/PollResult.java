@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.fetch;
 
+import io.cleave.core.topic.KeptView;
 import io.cleave.server.kafka.common.KafkaBatchFormat;
 import io.cleave.core.load.Delivery;
 import io.cleave.core.log.LogReader;
@@ -42,7 +43,8 @@ final class PollResult {
     private @Nullable OffHeapRecords records;
     private long recordCount;
     private int batches;
-    private long nextOffset;
+    private long firstOffset;
+private long nextOffset;
     private boolean adopted;
     private boolean tooLarge;
 
@@ -257,6 +259,7 @@ final class PollResult {
     void keep(long first, int count, ByteBuffer batch, FetchedBytes memory, long expectedBytes) {
         if (records == null) {
             records = new OffHeapRecords();
+ firstOffset = Batches.hasNoRecords(batch) ? first + count : first;
         }
         if (Batches.isTransactional(batch)) {
             transactionalTo = first + count;
@@ -290,7 +293,8 @@ final class PollResult {
         records = earlier.records;
         recordCount = earlier.recordCount;
         batches = earlier.batches;
-        nextOffset = earlier.nextOffset;
+        firstOffset = earlier.firstOffset;
+nextOffset = earlier.nextOffset;
         transactionalTo = earlier.transactionalTo;
         // Only the view that the records were read through is sure to know them.
         aborted = earlier.aborted;
@@ -347,6 +351,15 @@ final class PollResult {
         if (view != null && start == UNKNOWN) {
             long found = lowWatermarks.of(cursor.hash(), view);
             start = hasRecords() ? Math.min(found, cursor.offset()) : found;
+        }
+    }
+
+    /** If its read has passed an ordinary topic's lost records, its reader is told of them instead, as if they had expired. */
+    void tellOfLoss() {
+        if (hasRecords() && firstOffset > offset && !(view instanceof KeptView)) {
+            records = null;
+            start = firstOffset;
+            error = Errors.OFFSET_OUT_OF_RANGE;
         }
     }
 

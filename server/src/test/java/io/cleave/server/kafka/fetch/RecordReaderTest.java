@@ -351,6 +351,11 @@ class RecordReaderTest implements Clock, Logs.Listener {
         assertThat(List.of(past, atTheEnd)).allMatch(each -> each.error() == Errors.NONE && each.nextOffset() == 3);
         assertThat(bytesOf(past)).isGreaterThan(Batches.RECORDS);
         assertThat(bytesOf(atTheEnd)).isEqualTo(Batches.RECORDS);
+        for (PollResult each : List.of(past, atTheEnd)) {
+            each.tellOfLoss();
+            assertThat(each.error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+            }
+assertThat(List.of(past, atTheEnd)).extracting(each -> each.describe((short) 12).logStartOffset()).containsExactly(2L, 3L);
         assertThat(readWithout(2, new IllegalStateException("a node is away"), topic).error())
                 .isEqualTo(Errors.KAFKA_STORAGE_ERROR);
     }

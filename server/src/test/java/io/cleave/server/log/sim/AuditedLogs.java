@@ -150,4 +150,9 @@ record AuditedLogs(Logs real, LogAudit audit, Runnable onAppend, Host host) impl
     public boolean shed(int taker, long lackingBytes, long roomBytes) {
         return real.shed(taker, lackingBytes, roomBytes);
     }
+
+    @Override
+    public CompletableFuture<Map<Long, Long>> durableEnds() {
+        return real.durableEnds();
+    }
 }

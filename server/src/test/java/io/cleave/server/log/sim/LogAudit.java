@@ -1,5 +1,6 @@
 package io.cleave.server.log.sim;
 
+import io.cleave.core.log.LostEntryException;
 import com.google.common.collect.Iterables;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.LogReader;
@@ -61,7 +62,8 @@ final class LogAudit {
     private final Map<Long, Log> logs = new TreeMap<>();
     private final Map<Long, Syncs> ledgers = new HashMap<>();
     private final SizeRule sizeRule;
-    private long acknowledgedEntries;
+    private final BitSet givenUp = new BitSet();
+private long acknowledgedEntries;
 
     LogAudit(RealLogs layer, FakeZooKeeper zooKeeper) {
         this.layer = layer;
@@ -77,6 +79,22 @@ final class LogAudit {
                 chainChanged(logId, store.read(logId).join());
             }
         });
+    }
+
+    /** From now on, what lay only on these may be lost. */
+    void giveUp(FakeDisk disk) {
+        givenUp.set(disk.number);
+    }
+
+    /** Whether a disk that wasn't given up has synced it. What was in flight when its ledger ended doesn't count there. */
+    boolean isOwed(long logId, long entry) {
+        return givenUp.isEmpty()
+                || ledgers.entrySet().stream()
+ .filter(each -> each.getKey() >= chainOf(logId).holding(entry).stream().mapToLong(Ledger::id).min().orElse(chainOf(logId).lastLedgerId()))
+ .map(Map.Entry::getValue)
+                        .filter(syncs -> syncs.log().id == logId)
+                        .flatMapToInt(syncs -> syncs.disks().getOrDefault(entry, new BitSet()).stream())
+                        .anyMatch(disk -> !givenUp.get(disk));
     }
 
     long acknowledgedEntries() {
@@ -243,6 +261,8 @@ final class LogAudit {
                     Arrays.equals(bytes, log(logId).entries.get((int) entry)), () -> "altered: " + name(logId, entry));
         } else if (Expired.caused(failure)) {
             world.require(entry < chainOf(logId).firstKept(), () -> name(logId, entry) + " was called expired");
+        } else if (LostEntryException.caused(failure)) {
+            world.require(!isOwed(logId, entry) || entry >= readableEnd(logId), () -> name(logId, entry) + " was called lost");
         }
     }
 
@@ -281,7 +301,7 @@ final class LogAudit {
     private void requireCovered(long logId, long acknowledged) {
         Chain chain = chainOf(logId);
         world.require(
-                chain.state() != Chain.State.CLOSED || acknowledged <= chain.end(),
+                chain.state() != Chain.State.CLOSED || acknowledged <= chain.end() || !isOwed(logId, chain.end()),
                 () -> "lost: log %s was closed at %d, but %d entries were acknowledged"
                         .formatted(Incarnation.ofLog(logId), chain.end(), acknowledged));
     }
@@ -315,8 +335,7 @@ final class LogAudit {
     private void checkEnded(long logId, Ledger ledger) {
         for (long each = ledger.first(); each < ledger.end(); each++) {
             long entry = each;
-            world.require(
-                    reachedTwoDisks(ledger, entry),
+            world.require(reachedTwoDisks(ledger, entry),
                     () -> "one copy: " + name(logId, entry) + " is in " + ledger + ", but two disks never had it");
         }
         ledger.copies().forEach(copy -> requireThere(ledger, copy));
@@ -334,7 +353,7 @@ final class LogAudit {
                             .subMap(ledger.first(), copy.whole())
                             .size();
                     world.require(
-                            held == copy.whole() - ledger.first(),
+                            held == LongStream.range(ledger.first(), copy.whole()).filter(entry -> ledger.holes().at(entry).isEmpty()).count(),
                             () -> "not whole: %s has %d of the %d entries that are claimed for node %d in %s"
                                     .formatted(bookie.disk, held, copy.whole() - ledger.first(), copy.node(), ledger));
                 });

@@ -192,8 +192,13 @@ final class LogSimulation {
         await("every entry is read", CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))::isDone);
     }
 
-    /** Tries the condition now and then, which costs far less than trying it after every step. */
     private void await(String what, BooleanSupplier condition) {
+        await(cluster, what, condition);
+    }
+
+    /** Tries the condition now and then, which costs far less than trying it after every step. */
+    static void await(Cluster cluster, String what, BooleanSupplier condition) {
+        World world = cluster.world;
         for (long end = world.now() + RECOVERY_BOUND; !condition.getAsBoolean(); world.runFor(POLL)) {
             world.require(
                     world.now() < end,

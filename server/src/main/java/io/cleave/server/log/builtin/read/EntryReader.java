@@ -229,10 +229,10 @@ public final class EntryReader {
         read.untried.addAll(slow);
     }
 
-    /** After a restore or an accepted loss, or without the store, the chain may not know where repair has moved a ledger. */
+    /** After a restore or an accepted loss, or without the store, the chain may not know where repair has moved or left a ledger. */
     private Stream<Source> elsewhere(Read read, Ledger ledger) {
         Table table = bookies.table();
-        if ((table.tableEpoch() == 0 && !read.storeAway) || ledger.isOpen()) {
+        if ((table.tableEpoch() == 0 && !read.storeAway && !ledger.isWrittenOff(table)) || ledger.isOpen()) {
             return Stream.of();
         }
         boolean noneLeft = table.members().stream()

@@ -36,7 +36,7 @@ final class HoleFinder {
             return Optional.empty();
         }
         List<Integer> holders = Stream.concat(
-                        ledger.nodes().stream(), table.tableEpoch() > 0 ? ledger.otherLiveNodes(table).stream() : Stream.of())
+                        ledger.nodes().stream(), ledger.otherLiveNodes(table).stream())
                 .toList();
         List<Long> nextHeld = scheduler.await(Futures.all(holders, node -> bookies.read(node, ledger.id(), EntryIds.firstHeld(gone.entry + 1))
                 .thenApply(answer -> answer.has()
