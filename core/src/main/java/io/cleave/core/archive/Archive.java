@@ -109,9 +109,7 @@ public record Archive(
             out.varint(PURGED_TO).varint(cleaned.purgedTo());
         }
         if (hasGaps) {
-            out.varint(Extent.NO_LOG)
-                    .varint(gaps.from())
-                    .varint(gaps.to());
+            out.varint(Extent.NO_LOG).varint(gaps.from()).varint(gaps.to());
         }
         needs.forEach(need -> out.varint(need.logId()).varint(need.firstEntry()));
         if (root != null) {

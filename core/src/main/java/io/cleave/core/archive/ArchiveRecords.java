@@ -1,6 +1,5 @@
 package io.cleave.core.archive;
 
-import org.jspecify.annotations.Nullable;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.MalformedException;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bodies of one partition's blocks, directories and catalogue. Each names the partition and ends in a checksum, so that
@@ -25,7 +25,7 @@ public record ArchiveRecords(long hash, long life) {
 
     public record Block<B>(List<B> batches, @Nullable Provenance provenance) {}
 
-/** The start of any body. */
+    /** The start of any body. */
     public ByteWriter begin() {
         return new ByteWriter(HEADER_BYTES).int64(hash).int64(life);
     }
@@ -62,7 +62,7 @@ public record ArchiveRecords(long hash, long life) {
 
     private <B> Block<B> blockIn(byte[] record, long from, BatchFactory<B> factory, LongPredicate isItsEnd) {
         List<B> batches = new ArrayList<>();
- Provenance provenance = null;
+        Provenance provenance = null;
         long end = 0;
         for (ByteReader in = open(record, RecordKind.BLOCK); in.remaining() > 0; ) {
             long offset = in.varint();

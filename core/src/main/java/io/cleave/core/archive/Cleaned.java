@@ -13,14 +13,15 @@ import io.cleave.core.bytes.ByteWriter;
  * @param lastTombstone likewise
  * @param purgedTo no tombstone from this offset on has been dropped for its age. Below format level 6 it is {@code thinnedTo}
  */
-public record Cleaned(long to, long thinnedTo, long dirtyBytes, long firstTombstone, long lastTombstone, long purgedTo) {
+public record Cleaned(
+        long to, long thinnedTo, long dirtyBytes, long firstTombstone, long lastTombstone, long purgedTo) {
     public static final long NO_TOMBSTONE = -1;
     public static final Cleaned NOTHING = new Cleaned(0, 0, 0, NO_TOMBSTONE, NO_TOMBSTONE, 0);
 
     static Cleaned read(ByteReader in) {
         long to = in.varint();
- long thinnedTo = in.varint();
- return new Cleaned(to, thinnedTo, in.varint(), in.signedVarint(), in.signedVarint(), thinnedTo);
+        long thinnedTo = in.varint();
+        return new Cleaned(to, thinnedTo, in.varint(), in.signedVarint(), in.signedVarint(), thinnedTo);
     }
 
     void writeTo(ByteWriter out) {

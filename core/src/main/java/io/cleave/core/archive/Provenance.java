@@ -1,7 +1,8 @@
 package io.cleave.core.archive;
 
-import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.ByteReader;
+import io.cleave.core.bytes.ByteWriter;
+
 /**
  * What a block says of itself from format level 6 on, so that it can be used after the lists that led to it are lost. The logs also
  * hold blocks that later passes have replaced, and those of passes that never finished.

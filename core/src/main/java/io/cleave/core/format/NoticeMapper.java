@@ -23,13 +23,19 @@ final class NoticeMapper {
                 .setLogId(note.logId())
                 .setEntries(note.entries())
                 .setTableEpoch(note.tableEpoch())
-                .setAtMs(note.atMs()).setAtStoreMs(note.atStoreMs())
+                .setAtMs(note.atMs())
+                .setAtStoreMs(note.atStoreMs())
                 .setTableVersion(note.tableVersion())
                 .build();
     }
 
     static Acknowledged fromProto(DirectoryProto.LogNote proto) {
         return new Acknowledged(
-                proto.getLogId(), proto.getEntries(), proto.getTableEpoch(), proto.getAtMs(), proto.getTableVersion(), proto.getAtStoreMs());
+                proto.getLogId(),
+                proto.getEntries(),
+                proto.getTableEpoch(),
+                proto.getAtMs(),
+                proto.getTableVersion(),
+                proto.getAtStoreMs());
     }
 }

@@ -1,20 +1,20 @@
 package io.cleave.core.rewrite;
 
-import io.cleave.core.archive.Provenance;
-import java.util.function.LongFunction;
-import java.util.Optional;
 import io.cleave.core.Futures;
 import io.cleave.core.Invariant;
 import io.cleave.core.archive.ArchiveRecords;
 import io.cleave.core.archive.Extent;
+import io.cleave.core.archive.Provenance;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.topic.StoredBatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
 /** Packs batches into blocks and blocks into segments, and lists the segments. Its caller awaits each call before the next. */
@@ -23,21 +23,21 @@ final class ArchiveWriter {
 
     private final ArchiveRecords records;
     private final RewriteSite site;
- private final LongFunction<Optional<Provenance>> provenances;
+    private final LongFunction<Optional<Provenance>> provenances;
     private final List<Extent> segments = new ArrayList<>();
     private final List<CompletableFuture<Extent>> blocks = new ArrayList<>();
     private ByteWriter block;
     private int blockBatches;
     private long blockFrom;
-private long blockBytes;
+    private long blockBytes;
     private long blockTimestamp = Long.MIN_VALUE;
     private long segmentBytes;
     private long bytesAdded;
     private long end;
 
     /** @param provenances by the offset after the records that come before a block, what that is to say of itself */
- ArchiveWriter(ArchiveRecords records, RewriteSite site, LongFunction<Optional<Provenance>> provenances) {
- this.provenances = provenances;
+    ArchiveWriter(ArchiveRecords records, RewriteSite site, LongFunction<Optional<Provenance>> provenances) {
+        this.provenances = provenances;
         this.records = records;
         this.site = site;
         block = records.begin();
@@ -118,7 +118,7 @@ private long blockBytes;
                 closeBlock();
             }
             blockFrom = blockBatches == 0 ? end : blockFrom;
- ArchiveRecords.addBatch(block, batch.offset(), batch.records(), batch.batch());
+            ArchiveRecords.addBatch(block, batch.offset(), batch.records(), batch.batch());
             blockBatches++;
             blockBytes += batch.batch().length;
             segmentBytes += batch.batch().length;
@@ -133,7 +133,7 @@ private long blockBytes;
         long blockEnd = end;
         long timestamp = blockTimestamp;
         long bytes = blockBytes;
- provenances.apply(blockFrom).ifPresent(its -> ArchiveRecords.addProvenance(block, its));
+        provenances.apply(blockFrom).ifPresent(its -> ArchiveRecords.addProvenance(block, its));
         blocks.add(site.write(RecordKind.BLOCK, ArchiveRecords.finish(block))
                 .thenApply(
                         position -> new Extent(Extent.BLOCK, position, position.entry(), blockEnd, timestamp, bytes)));

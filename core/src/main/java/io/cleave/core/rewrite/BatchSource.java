@@ -69,7 +69,7 @@ final class BatchSource {
     private final Map<Long, Chunk> remembered = new HashMap<>();
     private final boolean isCompacted;
     private Gaps lost = Gaps.NONE;
- private volatile boolean hasTakenOlderCopies;
+    private volatile boolean hasTakenOlderCopies;
 
     BatchSource(RewritePlan plan, RewriteSite site) {
         this.site = site;

@@ -42,7 +42,7 @@ final class Compaction {
     private long surveyedTo;
     private boolean isIncomplete;
     private long cleanBytes;
- private long purgedTo;
+    private long purgedTo;
     private long firstTombstone = Cleaned.NO_TOMBSTONE;
     private long lastTombstone = Cleaned.NO_TOMBSTONE;
 
@@ -54,7 +54,7 @@ final class Compaction {
         this.source = source;
         this.site = site;
         keys = new KeyMap(pass.salt());
- purgedTo = view.archive().cleaned().purgedTo();
+        purgedTo = view.archive().cleaned().purgedTo();
         surveyedTo = Math.max(view.archive().cleaned().to(), isPartial ? view.tailStart() : view.deletedBefore());
     }
 
@@ -100,7 +100,9 @@ final class Compaction {
                 to,
                 Math.max(surveyedTo, view.archive().cleaned().thinnedTo()),
                 Math.max(0, archivedBytes - cleanBytes),
-                firstTombstone, lastTombstone, purgedTo);
+                firstTombstone,
+                lastTombstone,
+                purgedTo);
     }
 
     /** As in {@link Cleaned}, so far. */
@@ -163,8 +165,8 @@ final class Compaction {
         }
         // Readers know that they have read everything by the last record.
         if (record.offset() < pass.tombstonesGoBefore() && record.offset() < view.stable() - 1) {
- purgedTo = Math.max(purgedTo, record.offset() + 1);
- return false;
+            purgedTo = Math.max(purgedTo, record.offset() + 1);
+            return false;
         }
         firstTombstone = firstTombstone == Cleaned.NO_TOMBSTONE ? record.offset() : firstTombstone;
         lastTombstone = record.offset();

@@ -1,20 +1,20 @@
 package io.cleave.core.rewrite;
 
-import io.cleave.core.topic.BatchFormat;
-import io.cleave.core.archive.Gaps;
-import io.cleave.core.archive.Cleaned;
-import io.cleave.core.archive.Provenance;
-import java.util.stream.LongStream;
-import java.util.ArrayList;
 import io.cleave.core.archive.ArchiveReader;
+import io.cleave.core.archive.Cleaned;
 import io.cleave.core.archive.Extent;
+import io.cleave.core.archive.Gaps;
+import io.cleave.core.archive.Provenance;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.Remains;
+import io.cleave.core.topic.BatchFormat;
 import io.cleave.core.topic.KeptView;
 import io.cleave.core.topic.StoredBatch;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 
 /**
  * Looks for other copies of records that a rewrite can't read where they should be. The blocks of an archive outlive a lost
@@ -41,7 +41,8 @@ final class OtherCopies {
         Cleaned cleaned = view.archive().cleaned();
         return site.logs().remainsOf(archive.records().hash(), view.life()).thenCompose(remains -> {
             long nextCopy = LongStream.concat(
-                            remains.archived().stream().mapToLong(each -> each.piece().from()),
+                            remains.archived().stream()
+                                    .mapToLong(each -> each.piece().from()),
                             LongStream.of(cleaned.purgedTo(), cleaned.thinnedTo()))
                     .filter(first -> first > from)
                     .reduce(to, Math::min);
@@ -70,7 +71,9 @@ final class OtherCopies {
             Remains.Archived copy = remains.archived().get(i);
             Remains.Piece piece = copy.piece();
             Provenance provenance = new Provenance(piece.from(), copy.appliedTo(), copy.purgedTo());
-            if (piece.from() <= from && from < piece.to() && (from >= cleaned.thinnedTo() || provenance.fits(cleaned, from))) {
+            if (piece.from() <= from
+                    && from < piece.to()
+                    && (from >= cleaned.thinnedTo() || provenance.fits(cleaned, from))) {
                 read = read.thenCompose(
                         found -> found.isEmpty() ? batchesOf(piece, from) : CompletableFuture.completedFuture(found));
             }
@@ -91,7 +94,10 @@ final class OtherCopies {
                 break;
             }
             try {
-                batches.addAll(batch.end() <= to ? List.of(batch) : site.format().filter(batch, record -> record.offset() < to));
+                batches.addAll(
+                        batch.end() <= to
+                                ? List.of(batch)
+                                : site.format().filter(batch, record -> record.offset() < to));
                 end = Math.min(to, batch.end());
             } catch (BatchFormat.GrowsTooLarge e) {
                 if (batches.isEmpty()) {

@@ -1,12 +1,11 @@
 package io.cleave.core.rewrite;
 
-import io.cleave.core.archive.Provenance;
-import java.util.Optional;
 import io.cleave.core.Futures;
 import io.cleave.core.archive.Archive;
 import io.cleave.core.archive.Cleaned;
 import io.cleave.core.archive.Extent;
 import io.cleave.core.archive.Gaps;
+import io.cleave.core.archive.Provenance;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.topic.BatchFormat;
 import io.cleave.core.topic.KeptView;
@@ -16,6 +15,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -269,17 +269,17 @@ public final class Rewrite {
         }
         long bytes = Extent.bytesOf(segments);
         Cleaned before = view.archive().cleaned();
-Cleaned cleaned = isFinished && compaction != null && !copiesOnlyTheCut() && !source.differsFromView()
-                        ? compaction.result(bytes)
-                        : before.unfinished(
-                                Math.max(dividedTo, compaction == null ? 0 : Math.min(archivedTo, compaction.end())),
-                                Math.min(bytes, before.dirtyBytes() + bytesFromTail));
+        Cleaned cleaned = isFinished && compaction != null && !copiesOnlyTheCut() && !source.differsFromView()
+                ? compaction.result(bytes)
+                : before.unfinished(
+                        Math.max(dividedTo, compaction == null ? 0 : Math.min(archivedTo, compaction.end())),
+                        Math.min(bytes, before.dirtyBytes() + bytesFromTail));
         return new Archive(
                 securedIn,
                 archivedTo,
                 view.bytesAppended() - view.tailBytesFrom(archivedTo),
                 (source.hasTakenOlderCopies() ? cleaned.undone(bytes) : cleaned)
-                   .withPurgedTo(site.allowsGaps() && root != null ? purgedTo() : cleaned.thinnedTo()),
+                        .withPurgedTo(site.allowsGaps() && root != null ? purgedTo() : cleaned.thinnedTo()),
                 root,
                 Archive.needsOf(root, segments),
                 Gaps.among(segments));

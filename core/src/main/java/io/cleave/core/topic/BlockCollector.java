@@ -1,17 +1,18 @@
 package io.cleave.core.topic;
 
-import io.cleave.core.log.Remains;
-import io.cleave.core.log.RecordPosition;
-import io.cleave.core.archive.Extent;
 import io.cleave.core.archive.Archive;
-import io.cleave.core.archive.Cleaned;
-import io.cleave.core.archive.Provenance;
 import io.cleave.core.archive.ArchiveRecords;
-import java.util.Objects;
-import java.util.LinkedHashMap;
+import io.cleave.core.archive.Cleaned;
+import io.cleave.core.archive.Extent;
+import io.cleave.core.archive.Provenance;
+import io.cleave.core.log.RecordPosition;
+import io.cleave.core.log.Remains;
 import java.util.HashMap;
-import java.util.Map;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
 /** Gathers the blocks and directories among the {@link Remains} of one life of a partition. It is shown each log in order. */
 final class BlockCollector {
     private final ArchiveRecords records;
@@ -28,7 +29,8 @@ final class BlockCollector {
         ArchiveRecords.Block<StoredBatch> block = records.blockIn(record, StoredBatch::new);
         List<StoredBatch> batches = block.batches();
         put(
-                Objects.requireNonNullElse(block.provenance(), new Provenance(batches.get(0).offset(), 0, 0)),
+                Objects.requireNonNullElse(
+                        block.provenance(), new Provenance(batches.get(0).offset(), 0, 0)),
                 batches.get(batches.size() - 1).end(),
                 Extent.BLOCK,
                 position);
@@ -90,6 +92,8 @@ final class BlockCollector {
         found.put(
                 position,
                 new Remains.Archived(
-                        new Remains.Piece(provenance.from(), to, level, position), provenance.appliedTo(), provenance.purgedTo()));
+                        new Remains.Piece(provenance.from(), to, level, position),
+                        provenance.appliedTo(),
+                        provenance.purgedTo()));
     }
 }

@@ -1,9 +1,9 @@
 package io.cleave.core.topic;
 
-import io.cleave.core.topic.settings.WaitingPeriod;
 import io.cleave.core.archive.Archive;
 import io.cleave.core.archive.Cleaned;
 import io.cleave.core.topic.settings.TopicSetting;
+import io.cleave.core.topic.settings.WaitingPeriod;
 import java.util.Map;
 import java.util.Objects;
 

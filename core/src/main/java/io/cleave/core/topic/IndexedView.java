@@ -1,6 +1,5 @@
 package io.cleave.core.topic;
 
-import java.util.function.Predicate;
 import io.cleave.core.Futures;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.MalformedException;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Finds a topic's batches by walking down from a copy of its index's right edge. */
@@ -42,10 +42,15 @@ record IndexedView(
             return CompletableFuture.completedFuture(end);
         }
         // What a lost node led to hasn't expired, as far as anybody can tell.
-        return startBy(new StartFinder(logs::firstLeft, deletedBefore, (pointer, until) -> childrenOf(logs, pointer, until)
-                .exceptionallyCompose(failure -> LostEntryException.caused(failure)
-                        ? CompletableFuture.completedFuture(List.of())
-                        : CompletableFuture.failedFuture(failure))), deletedBefore);
+        return startBy(
+                new StartFinder(
+                        logs::firstLeft,
+                        deletedBefore,
+                        (pointer, until) -> childrenOf(logs, pointer, until)
+                                .exceptionallyCompose(failure -> LostEntryException.caused(failure)
+                                        ? CompletableFuture.completedFuture(List.of())
+                                        : CompletableFuture.failedFuture(failure))),
+                deletedBefore);
     }
 
     @Override
@@ -59,8 +64,7 @@ record IndexedView(
     }
 
     private CompletableFuture<Long> startBy(StartFinder finder, long from) {
-        return finder.find(Pointer.readAll(new ByteReader(edge)), end)
-                .thenApply(kept -> Math.max(kept, from));
+        return finder.find(Pointer.readAll(new ByteReader(edge)), end).thenApply(kept -> Math.max(kept, from));
     }
 
     @Override
@@ -81,7 +85,11 @@ record IndexedView(
                 .exceptionallyCompose(failure -> LostEntryException.caused(failure)
                         ? new SurvivingBatches(this, logs)
                                 .firstFrom(offset)
-                                .thenCompose(next -> read(logs, next.map(found -> found.batch().offset()).orElse(end), maxBytes))
+                                .thenCompose(next -> read(
+                                        logs,
+                                        next.map(found -> found.batch().offset())
+                                                .orElse(end),
+                                        maxBytes))
                         : CompletableFuture.failedFuture(failure));
     }
 
@@ -104,24 +112,26 @@ record IndexedView(
         return start(logs)
                 .thenCompose(start -> start == end
                         ? CompletableFuture.completedFuture(Optional.empty())
-                        : search(logs, timestamp, start, end - 1).thenApply(Optional::of)
-   .exceptionallyCompose(failure -> LostEntryException.caused(failure) ? new SurvivingBatches(this, logs).firstAtOrAfter(timestamp, start, end) : CompletableFuture.failedFuture(failure)));
+                        : search(logs, timestamp, start, end - 1)
+                                .thenApply(Optional::of)
+                                .exceptionallyCompose(failure -> LostEntryException.caused(failure)
+                                        ? new SurvivingBatches(this, logs).firstAtOrAfter(timestamp, start, end)
+                                        : CompletableFuture.failedFuture(failure)));
     }
 
     CompletableFuture<StoredBatch> search(LogReader logs, long timestamp, long low, long high) {
         expect(low <= high);
         long middle = (low + high) >>> 1;
-        return batchAt(logs, middle)
-                .thenCompose(found -> {
-                    long first = found.header().offset();
-                    expect(first <= middle && middle - first < found.header().records());
-                    if (found.header().maxTimestamp() < timestamp) {
-                        return search(logs, timestamp, first + found.header().records(), high);
-                    }
-                    return first <= low
-                            ? CompletableFuture.completedFuture(found.batch())
-                            : search(logs, timestamp, low, first);
-                });
+        return batchAt(logs, middle).thenCompose(found -> {
+            long first = found.header().offset();
+            expect(first <= middle && middle - first < found.header().records());
+            if (found.header().maxTimestamp() < timestamp) {
+                return search(logs, timestamp, first + found.header().records(), high);
+            }
+            return first <= low
+                    ? CompletableFuture.completedFuture(found.batch())
+                    : search(logs, timestamp, low, first);
+        });
     }
 
     CompletableFuture<Found> batchAt(LogReader logs, long offset) {

@@ -5,7 +5,6 @@ import io.cleave.core.archive.Archive;
 import io.cleave.core.archive.ArchiveReader;
 import io.cleave.core.archive.ArchiveRecords;
 import io.cleave.core.archive.Extent;
-import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.LogReader;
 import java.io.IOException;

@@ -1,14 +1,12 @@
 package io.cleave.core.topic;
 
-import java.util.Comparator;
 import io.cleave.core.archive.ArchiveRecords;
-import io.cleave.core.archive.Extent;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.log.RecordPosition;
 import io.cleave.core.log.Remains;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -35,13 +33,13 @@ public final class RemainsCollector {
     private NavigableMap<Long, Remains.Piece> run = new TreeMap<>();
 
     private Set<RecordPosition> runLeadsTo = new HashSet<>();
-private boolean isInLife;
+    private boolean isInLife;
     private long runStamp;
     private long earliestStamp = Long.MAX_VALUE;
 
     public RemainsCollector(long hash, long life) {
         records = new ArchiveRecords(hash, life);
- blocks = new BlockCollector(records);
+        blocks = new BlockCollector(records);
     }
 
     /** A copy in the log of the node that held it. */
@@ -69,7 +67,8 @@ private boolean isInLife;
         // Later batches are known by their stamps.
         if (stamp < earliestStamp) {
             earliestStamp = stamp;
-            Pointer.readAll(new ByteReader(copy.index.copyOfPointers())).forEach(pointer -> ofThisLife.add(entryOf(pointer.position())));
+            Pointer.readAll(new ByteReader(copy.index.copyOfPointers()))
+                    .forEach(pointer -> ofThisLife.add(entryOf(pointer.position())));
         }
         if (copy.archive != null) {
             blocks.published(copy.archive);
@@ -115,7 +114,7 @@ private boolean isInLife;
     public void entriesAreMissing() {
         if (!run.isEmpty()) {
             unproved.add(new Run(run, runStamp, runLeadsTo));
- runLeadsTo = new HashSet<>();
+            runLeadsTo = new HashSet<>();
             run = new TreeMap<>();
         }
     }
@@ -127,13 +126,16 @@ private boolean isInLife;
 
     public Remains result() {
         // Nodes lead only to what is older.
-        for (Run each : unproved.stream().sorted(Comparator.comparingLong(Run::stamp).reversed()).toList()) {
+        for (Run each : unproved.stream()
+                .sorted(Comparator.comparingLong(Run::stamp).reversed())
+                .toList()) {
             if (isProved(each)) {
                 earliestStamp = Math.min(earliestStamp, each.stamp());
                 ofThisLife.addAll(each.leadsTo());
             }
         }
-        unproved.stream().filter(this::isProved)
+        unproved.stream()
+                .filter(this::isProved)
                 .forEach(each -> each.pieces().values().forEach(piece -> put(indexed, piece)));
         return new Remains(List.copyOf(indexed.values()), blocks.result());
     }

@@ -1,9 +1,10 @@
 package io.cleave.core.topic;
 
-import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.LogReader;
-import java.util.concurrent.CompletableFuture;
+import io.cleave.core.log.LostEntryException;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
 /** Finds an ordinary topic's batches past those that an operator has given up. Any other failure of a read is passed on. */
 record SurvivingBatches(IndexedView view, LogReader logs) {
     /** The first that holds the offset or comes after it. */
@@ -14,7 +15,8 @@ record SurvivingBatches(IndexedView view, LogReader logs) {
         return view.batchAt(logs, offset)
                 .thenApply(Optional::of)
                 .exceptionallyCompose(failure -> LostEntryException.caused(failure)
-                        ? view.endOfLoss(logs, offset, LostEntryException::caused).thenCompose(this::firstFrom)
+                        ? view.endOfLoss(logs, offset, LostEntryException::caused)
+                                .thenCompose(this::firstFrom)
                         : CompletableFuture.failedFuture(failure));
     }
 

@@ -1,25 +1,25 @@
 package io.cleave.core.rewrite;
 
-import io.cleave.core.log.RecordKind;
-import io.cleave.core.topic.StoredBatch;
-import io.cleave.core.log.EntryHeader;
-import io.cleave.core.archive.Provenance;
-import io.cleave.core.archive.ArchiveRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.Examples;
 import io.cleave.core.archive.Archive;
+import io.cleave.core.archive.ArchiveRecords;
 import io.cleave.core.archive.Cleaned;
 import io.cleave.core.archive.Extent;
 import io.cleave.core.archive.Gaps;
+import io.cleave.core.archive.Provenance;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.item.ItemCodec;
+import io.cleave.core.log.EntryHeader;
 import io.cleave.core.log.Expired;
+import io.cleave.core.log.RecordKind;
 import io.cleave.core.node.recovery.Replay;
 import io.cleave.core.ring.HashRanges;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.CompactionState;
+import io.cleave.core.topic.StoredBatch;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicRetention;
 import io.cleave.core.topic.settings.TopicSetting;
@@ -87,8 +87,10 @@ class ArchiveExamplesTest {
             if (examples.containsKey("purges")) {
                 assertThat(Archive.read(new ByteReader(examples.get("purges")))).isEqualTo(WITH_PURGES);
                 logs.entries.add(Objects.requireNonNull(examples.get("provenance")));
-                byte[] block = logs.readRecord(LoneTopic.LOG, logs.entries.size() - 1, EntryHeader.BYTES).join();
-                assertThat(RECORDS.blockIn(block, StoredBatch::new).provenance()).isEqualTo(PROVENANCE);
+                byte[] block = logs.readRecord(LoneTopic.LOG, logs.entries.size() - 1, EntryHeader.BYTES)
+                        .join();
+                assertThat(RECORDS.blockIn(block, StoredBatch::new).provenance())
+                        .isEqualTo(PROVENANCE);
             }
             assertThat(topic.settings()).isEqualTo(SETTINGS);
             assertThat(LoneTopic.read(topic.view(), logs))
@@ -121,7 +123,9 @@ class ArchiveExamplesTest {
         WITH_A_GAP.writeTo(withGap);
         ByteWriter withPurges = new ByteWriter(0);
         WITH_PURGES.writeTo(withPurges);
-        return written.add("gap", withGap.toBytes()).add("purges", withPurges.toBytes()).add("provenance", entryWithProvenance());
+        return written.add("gap", withGap.toBytes())
+                .add("purges", withPurges.toBytes())
+                .add("provenance", entryWithProvenance());
     }
 
     private static byte[] entryWithProvenance() {
@@ -130,6 +134,8 @@ class ArchiveExamplesTest {
         ByteWriter block = RECORDS.begin();
         ArchiveRecords.addBatch(block, 4, 1, new byte[] {4});
         ArchiveRecords.addProvenance(block, PROVENANCE);
-        return lone.entries.get((int) lone.write(RecordKind.BLOCK, ArchiveRecords.finish(block)).join().entry());
+        return lone.entries.get((int) lone.write(RecordKind.BLOCK, ArchiveRecords.finish(block))
+                .join()
+                .entry());
     }
 }

@@ -1,9 +1,9 @@
 package io.cleave.core.rewrite;
 
-import io.cleave.core.item.ItemCodec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.archive.Archive;
+import io.cleave.core.item.ItemCodec;
 import io.cleave.core.log.ListWriter;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.OwnLog;
@@ -71,7 +71,8 @@ final class LoneTopic implements RewriteSite, WholeEntries {
     }
 
     void append(byte[] batch, int records) {
-        topic.store(new Append(topic.ref(), false, Append.NO_PRODUCER, 0, -1, records, 5, ByteBuffer.wrap(batch)), log, 0);
+        topic.store(
+                new Append(topic.ref(), false, Append.NO_PRODUCER, 0, -1, records, 5, ByteBuffer.wrap(batch)), log, 0);
         log.flushEntry();
     }
 

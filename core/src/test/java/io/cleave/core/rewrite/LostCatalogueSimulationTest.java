@@ -1,30 +1,33 @@
 package io.cleave.core.rewrite;
 
-import org.junit.jupiter.api.Test;
-import io.cleave.core.topic.KeptView;
-import io.cleave.core.archive.Extent;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.cleave.core.archive.Archive;
+import io.cleave.core.archive.Extent;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.LostEntryException;
-import io.cleave.core.table.FormatLevel;
-import io.cleave.core.topic.settings.TopicSettings;
-import io.cleave.core.topic.settings.TopicSetting;
-import io.cleave.core.sim.KeyedBatches.Row;
 import io.cleave.core.sim.KeyedBatches;
+import io.cleave.core.sim.KeyedBatches.Row;
 import io.cleave.core.sim.Seeds;
-import java.util.stream.LongStream;
-import java.util.SplittableRandom;
-import java.util.Objects;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.List;
+import io.cleave.core.table.FormatLevel;
+import io.cleave.core.topic.KeptView;
+import io.cleave.core.topic.settings.TopicSetting;
+import io.cleave.core.topic.settings.TopicSettings;
 import java.io.IOException;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
 /** A compacted topic goes through passes of every scope, and then loses its catalogue and the entries before that. */
 class LostCatalogueSimulationTest {
     @Test
     void everyRecordWhoseBlockIsLeftStaysAndNoDeletedKeyComesBack() throws IOException {
-        Seeds.runAll(1000, "mvn -pl core test -Dtest=LostCatalogueSimulationTest", (seed, trace) -> new Story(seed).play());
+        Seeds.runAll(
+                1000, "mvn -pl core test -Dtest=LostCatalogueSimulationTest", (seed, trace) -> new Story(seed).play());
     }
 
     private static final class Story {
@@ -55,7 +58,9 @@ class LostCatalogueSimulationTest {
             int end = lone.entries.size();
             int lostFrom = random.nextInt(random.nextBoolean() ? lastRewrite : 1, end);
             List<Row> before = rowsOf(blocks());
-            List<Row> owed = rowsOf(blocks().stream().filter(block -> block.position().entry() < lostFrom).toList());
+            List<Row> owed = rowsOf(blocks().stream()
+                    .filter(block -> block.position().entry() < lostFrom)
+                    .toList());
             LongStream.range(lostFrom, end)
                     .forEach(entry -> lone.unreadable.put(entry, new LostEntryException(LoneTopic.LOG, entry)));
 
@@ -87,7 +92,11 @@ class LostCatalogueSimulationTest {
                 lone.rewrite(0, passDroppingTombstonesBefore(before.cleaned().to()), cut);
                 lone.topic.keepWith(before);
             }
-            lone.rewrite(0, passDroppingTombstonesBefore(random.nextLong(before.cleaned().to() + 1)), cut);
+            lone.rewrite(
+                    0,
+                    passDroppingTombstonesBefore(
+                            random.nextLong(before.cleaned().to() + 1)),
+                    cut);
             lone.writeWhole();
             LongStream.range(0, cut).forEach(entry -> lone.unreadable.put(entry, new Expired(LoneTopic.LOG, entry)));
         }

@@ -1,6 +1,5 @@
 package io.cleave.core.rewrite;
 
-import io.cleave.core.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import io.cleave.core.archive.Extent;
 import io.cleave.core.archive.Gaps;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.ReclaimedEntryException;
@@ -171,7 +171,8 @@ class LostRecordsTest {
         lone.rewrite(0, null);
 
         assertThat(lone.writtenOff).allMatch(offset -> offset <= 15);
-        KnownBug.stillShows("batches-of-no-known-life", () -> assertThat(lone.writtenOff).containsExactly(15L));
+        KnownBug.stillShows(
+                "batches-of-no-known-life", () -> assertThat(lone.writtenOff).containsExactly(15L));
     }
 
     @Test

@@ -128,8 +128,17 @@ class TopicStartTest {
             lostTo = lostFrom + lost[1] - lost[0];
             for (int offset = 0; offset < 1000; offset++) {
                 long next = offset >= lost[0] ? Math.max(offset, lost[1]) : offset;
-                assertThat(topic.view().readWhatIsLeft(reader, offset, 1).join().stream().map(StoredBatch::offset).findFirst().orElse(1000L)).isEqualTo(next);
-                assertThat(topic.view().firstAtOrAfter(reader, offset + 1).join().map(StoredBatch::offset).orElse(1000L)).isEqualTo(next);
+                assertThat(topic.view().readWhatIsLeft(reader, offset, 1).join().stream()
+                                .map(StoredBatch::offset)
+                                .findFirst()
+                                .orElse(1000L))
+                        .isEqualTo(next);
+                assertThat(topic.view()
+                                .firstAtOrAfter(reader, offset + 1)
+                                .join()
+                                .map(StoredBatch::offset)
+                                .orElse(1000L))
+                        .isEqualTo(next);
             }
         }
     }
@@ -171,12 +180,18 @@ class TopicStartTest {
         for (int i = 0; i < count; i++) {
             batches.add(new RecordPosition(logId, log.entriesCut(), 0));
             topic.store(
-                    new Append(topic.name(), topic.hash(), Append.NO_PRODUCER, 0, 0, 1, batches.size(), ByteBuffer.allocate(8)),
+                    new Append(
+                            topic.name(),
+                            topic.hash(),
+                            Append.NO_PRODUCER,
+                            0,
+                            0,
+                            1,
+                            batches.size(),
+                            ByteBuffer.allocate(8)),
                     log,
                     0);
             log.flushEntry();
         }
     }
-
-
 }

@@ -149,7 +149,8 @@ final class PaperCluster implements Candidate, Clock, LogEnds {
 
     @Override
     public CompletableFuture<CopyReport> copies(Map<Integer, List<Integer>> laggingByWriter) {
-        return CompletableFuture.completedFuture(new CopyReport(NODES, 0, 0, 3, 0, List.of(), Map.of(), List.of(), 0, List.of()));
+        return CompletableFuture.completedFuture(
+                new CopyReport(NODES, 0, 0, 3, 0, List.of(), Map.of(), List.of(), 0, List.of()));
     }
 
     @Override

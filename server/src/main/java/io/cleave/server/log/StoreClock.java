@@ -2,9 +2,10 @@ package io.cleave.server.log;
 
 import io.cleave.core.Clock;
 import io.cleave.server.log.chain.ChainStore;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /** Tells the store's time while the store is out of reach, by this process's monotonic clock. Thread-safe. */
 final class StoreClock {
     private static final long READ_EVERY_NANOS = TimeUnit.MINUTES.toNanos(30);

@@ -46,7 +46,7 @@ public final class WriterWitness implements AutoCloseable {
 
     private final StoreSession store;
     private final ChainStore chains;
- private final StoreClock storeClock;
+    private final StoreClock storeClock;
     private final Supplier<Table> tables;
     private final AcknowledgedFile file;
     private final LossFolder losses;
@@ -66,7 +66,7 @@ public final class WriterWitness implements AutoCloseable {
         this.store = store;
         this.tables = tables;
         chains = new ChainStore(store);
- storeClock = new StoreClock(chains, scheduler);
+        storeClock = new StoreClock(chains, scheduler);
         file = new AcknowledgedFile(dataDir);
         losses = new LossFolder(dataDir);
     }
@@ -109,7 +109,8 @@ public final class WriterWitness implements AutoCloseable {
         });
     }
 
-    private void note(Map<Long, Long> entriesByLog) throws IOException, InterruptedException, ExecutionException, TimeoutException {
+    private void note(Map<Long, Long> entriesByLog)
+            throws IOException, InterruptedException, ExecutionException, TimeoutException {
         Table table = tables.get();
         if (table.version() == 0) {
             return;
@@ -131,7 +132,12 @@ public final class WriterWitness implements AutoCloseable {
                 unsettled.put(
                         logId,
                         new Acknowledged(
-                                logId, entries, table.tableEpoch(), System.currentTimeMillis(), table.version(), storeClock.millis()));
+                                logId,
+                                entries,
+                                table.tableEpoch(),
+                                System.currentTimeMillis(),
+                                table.version(),
+                                storeClock.millis()));
             }
         });
         lastSeen = entriesByLog;
@@ -193,15 +199,18 @@ public final class WriterWitness implements AutoCloseable {
      * By this node's clock at the time of the note. The commit's age gives that however far the clocks are apart, its date does if this clock has been
      * set since, and the store's time does in both cases. The earliest counts, which errs towards a report.
      */
-    private OptionalLong epochWentOnAtMs(Acknowledged note) throws InterruptedException, ExecutionException, TimeoutException {
+    private OptionalLong epochWentOnAtMs(Acknowledged note)
+            throws InterruptedException, ExecutionException, TimeoutException {
         long first = store.trust().epochBeganAt() + 1;
         Optional<Long> byDate = scheduler.await(chains.commit(first)).map(Commit::atMs);
         Optional<Long> byAge =
                 scheduler.await(chains.millisSinceCommit(first)).map(age -> System.currentTimeMillis() - age);
-        Optional<Long> byStore = scheduler.await(chains.storeMillisOfCommit(first))
+        Optional<Long> byStore = scheduler
+                .await(chains.storeMillisOfCommit(first))
                 .filter(written -> note.atStoreMs() > 0)
                 .map(written -> written - note.atStoreMs() + note.atMs());
-        return Stream.of(byDate, byAge, byStore).flatMap(Optional::stream)
+        return Stream.of(byDate, byAge, byStore)
+                .flatMap(Optional::stream)
                 .mapToLong(Long::longValue)
                 .min();
     }

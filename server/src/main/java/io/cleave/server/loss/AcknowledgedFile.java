@@ -45,7 +45,8 @@ public final class AcknowledgedFile {
                         numbers.get(1),
                         numbers.get(2),
                         numbers.get(3),
-                        numbers.size() > 4 ? numbers.get(4) : 0, numbers.size() > 5 ? numbers.get(5) : 0))
+                        numbers.size() > 4 ? numbers.get(4) : 0,
+                        numbers.size() > 5 ? numbers.get(5) : 0))
                 .toList();
     }
 

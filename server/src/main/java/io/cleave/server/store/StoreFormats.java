@@ -38,7 +38,10 @@ public final class StoreFormats {
                                     .setBelow(replay.fromEntry())
                                     .build())
                             .toList())
-                    .addAllFirstLedgerIds(mark.replays().stream().map(BackupMark.Replayed::firstLedgerId).toList()).addAllLastLedgerIds(mark.replays().stream()
+                    .addAllFirstLedgerIds(mark.replays().stream()
+                            .map(BackupMark.Replayed::firstLedgerId)
+                            .toList())
+                    .addAllLastLedgerIds(mark.replays().stream()
                             .map(BackupMark.Replayed::lastLedgerId)
                             .toList())
                     .build(),
@@ -49,7 +52,8 @@ public final class StoreFormats {
                             .mapToObj(i -> new BackupMark.Replayed(
                                     proto.getReplays(i).getLogId(),
                                     proto.getReplays(i).getBelow(),
-                                    i < proto.getFirstLedgerIdsCount() ? proto.getFirstLedgerIds(i) : 0, i < proto.getLastLedgerIdsCount() ? proto.getLastLedgerIds(i) : 0))
+                                    i < proto.getFirstLedgerIdsCount() ? proto.getFirstLedgerIds(i) : 0,
+                                    i < proto.getLastLedgerIdsCount() ? proto.getLastLedgerIds(i) : 0))
                             .toList()));
 
     private StoreFormats() {}

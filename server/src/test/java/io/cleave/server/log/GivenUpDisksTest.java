@@ -1,18 +1,18 @@
 package io.cleave.server.log;
 
-import io.cleave.server.log.chain.Ledger;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.SoundEntries;
 import io.cleave.server.log.builtin.BookieLogs;
+import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.retention.CopyReport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -92,7 +92,8 @@ class GivenUpDisksTest {
             assertThat(cluster.copyProblems(log)).isNotEmpty();
             LogCluster.eventually()
                     .untilAsserted(() -> assertThat(cluster.copyProblems(log)).isEmpty());
-            assertThat(cluster.newBookies().read(1, repaired.id(), 7).join().has()).isTrue();
+            assertThat(cluster.newBookies().read(1, repaired.id(), 7).join().has())
+                    .isTrue();
         }
     }
 

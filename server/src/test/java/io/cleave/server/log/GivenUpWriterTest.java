@@ -12,7 +12,6 @@ import io.cleave.server.log.builtin.BookieLogs;
 import io.cleave.server.store.StoreSession;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -67,7 +66,9 @@ class GivenUpWriterTest {
 
         log.save(1);
 
-        KnownBug.stillShows("cut-off-nodes-outlive-their-epoch", () -> assertThat(log.durable).isEqualTo(ENTRIES));
+        KnownBug.stillShows(
+                "cut-off-nodes-outlive-their-epoch",
+                () -> assertThat(log.durable).isEqualTo(ENTRIES));
     }
 
     /** So an operator must declare such nodes stopped. */

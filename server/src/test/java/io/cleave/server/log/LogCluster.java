@@ -1,7 +1,5 @@
 package io.cleave.server.log;
 
-import io.cleave.server.log.builtin.wire.Envelope;
-import io.cleave.server.log.retention.CopyReport;
 import io.cleave.core.format.Formats;
 import io.cleave.core.log.BackupMark;
 import io.cleave.core.log.Logs;
@@ -15,11 +13,13 @@ import io.cleave.server.log.builtin.BookieLogs;
 import io.cleave.server.log.builtin.bookie.BookieHost;
 import io.cleave.server.log.builtin.wire.AddLinks;
 import io.cleave.server.log.builtin.wire.Bookies;
+import io.cleave.server.log.builtin.wire.Envelope;
 import io.cleave.server.log.builtin.wire.LogResources;
 import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.chain.PausedChains;
+import io.cleave.server.log.retention.CopyReport;
 import io.cleave.server.log.time.Scheduler;
 import io.cleave.server.net.Sockets;
 import io.cleave.server.store.Backup;

@@ -70,7 +70,8 @@ final class LossWitnesses {
                                         note.entries(),
                                         note.tableEpoch(),
                                         note.atMs() - step.toMillis(),
-                                        note.tableVersion(), note.atStoreMs()))
+                                        note.tableVersion(),
+                                        note.atStoreMs()))
                                 .toList());
     }
 

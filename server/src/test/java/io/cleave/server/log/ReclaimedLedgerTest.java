@@ -1,13 +1,11 @@
 package io.cleave.server.log;
 
-import java.util.stream.LongStream;
-import io.cleave.server.log.builtin.BookieLogs;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.ReclaimedEntryException;
+import io.cleave.server.log.builtin.BookieLogs;
 import io.cleave.server.log.builtin.read.EntryReader;
 import io.cleave.server.log.builtin.wire.Bookies;
 import io.cleave.server.log.builtin.wire.Envelope;
@@ -19,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -163,7 +162,8 @@ class ReclaimedLedgerTest {
             BookieLogs logs = cluster.repairing(0);
 
             LogCluster.eventually()
-                    .untilAsserted(() -> assertThat(logs.firstLeft(log.id).join()).isEqualTo(10));
+                    .untilAsserted(
+                            () -> assertThat(logs.firstLeft(log.id).join()).isEqualTo(10));
             LogCluster.eventually()
                     .untilAsserted(() -> assertThat(cluster.copyProblems(log)).isEmpty());
             checkFails(logs.readEntry(log.id, 3), ReclaimedEntryException.class);

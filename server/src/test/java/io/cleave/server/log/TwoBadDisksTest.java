@@ -1,11 +1,11 @@
 package io.cleave.server.log;
 
-import java.util.List;
-import io.cleave.core.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.knownbugs.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,7 +82,8 @@ class TwoBadDisksTest {
             withoutNotes.diskReports(node, cluster.members.table());
         }
         List<String> reports = withoutNotes.writerReports(log);
-        KnownBug.stillShows("kb6-two-bad-disks-of-a-ledger", () -> assertThat(reports).isNotEmpty());
+        KnownBug.stillShows(
+                "kb6-two-bad-disks-of-a-ledger", () -> assertThat(reports).isNotEmpty());
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.cleave.core.node.keep;
 
-import io.cleave.core.topic.CompactionState;
 import io.cleave.core.archive.Archive;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.LostEntryException;
@@ -17,6 +16,7 @@ import io.cleave.core.rewrite.RewriteSite;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.AgesInLogs;
 import io.cleave.core.topic.BatchFormat;
+import io.cleave.core.topic.CompactionState;
 import io.cleave.core.topic.LossCut;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicRetention;
@@ -240,8 +240,10 @@ final class Rewrites {
                         }
                         state.unfed.enrol(topic);
                         topic.deleteBefore(start);
-                        if (archive != null) { new CompactionState(topic, archive).prepareFor(rewritten); }
- topic.keepWith(rewritten);
+                        if (archive != null) {
+                            new CompactionState(topic, archive).prepareFor(rewritten);
+                        }
+                        topic.keepWith(rewritten);
                         if (ages != null) {
                             TopicRetention.takeOverAges(topic, ages);
                         }

@@ -42,8 +42,10 @@ record PollReport(
                 && api.ringUpdates().attach(request, response);
         List<Delivery> deliveries = new ArrayList<>(findings.size());
         boolean tellsOfLosses = !mode.isForGateway() && request.client().isToldOfGaps();
- for (PollResult finding : findings) {
- if (tellsOfLosses) { finding.tellOfLoss(); }
+        for (PollResult finding : findings) {
+            if (tellsOfLosses) {
+                finding.tellOfLoss();
+            }
             boolean isLeftOut = incremental && !finding.cursor().isWorthSending(finding);
             finding.cursor().reported(finding);
             if (isLeftOut) {

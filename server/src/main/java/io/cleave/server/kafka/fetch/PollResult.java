@@ -1,15 +1,15 @@
 package io.cleave.server.kafka.fetch;
 
-import io.cleave.core.topic.KeptView;
-import io.cleave.server.kafka.common.KafkaBatchFormat;
 import io.cleave.core.load.Delivery;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.topic.Abort;
 import io.cleave.core.topic.BatchPlace;
+import io.cleave.core.topic.KeptView;
 import io.cleave.core.topic.StoredBatch;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.TopicView;
 import io.cleave.server.kafka.common.Batches;
+import io.cleave.server.kafka.common.KafkaBatchFormat;
 import io.cleave.server.kafka.common.Refusal;
 import io.cleave.server.kafka.wire.OffHeapRecords;
 import java.nio.ByteBuffer;
@@ -44,7 +44,7 @@ final class PollResult {
     private long recordCount;
     private int batches;
     private long firstOffset;
-private long nextOffset;
+    private long nextOffset;
     private boolean adopted;
     private boolean tooLarge;
 
@@ -259,7 +259,7 @@ private long nextOffset;
     void keep(long first, int count, ByteBuffer batch, FetchedBytes memory, long expectedBytes) {
         if (records == null) {
             records = new OffHeapRecords();
- firstOffset = Batches.hasNoRecords(batch) ? first + count : first;
+            firstOffset = Batches.hasNoRecords(batch) ? first + count : first;
         }
         if (Batches.isTransactional(batch)) {
             transactionalTo = first + count;
@@ -294,7 +294,7 @@ private long nextOffset;
         recordCount = earlier.recordCount;
         batches = earlier.batches;
         firstOffset = earlier.firstOffset;
-nextOffset = earlier.nextOffset;
+        nextOffset = earlier.nextOffset;
         transactionalTo = earlier.transactionalTo;
         // Only the view that the records were read through is sure to know them.
         aborted = earlier.aborted;

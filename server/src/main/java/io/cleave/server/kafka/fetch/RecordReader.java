@@ -64,7 +64,7 @@ final class RecordReader {
     private final int maxBytes;
     private final long startedAtNanos;
     private final List<PollResult> expired = new ArrayList<>();
-private final List<Taker> atALoss = new ArrayList<>();
+    private final List<Taker> atALoss = new ArrayList<>();
 
     private volatile long awaitedFromNanos;
     private long locatedAtNanos;
@@ -76,7 +76,6 @@ private final List<Taker> atALoss = new ArrayList<>();
     private long wastedBytes;
     private int lateFailures;
     private boolean full;
- 
 
     RecordReader(LogReader logs, Clock clock, Executor thread, FetchedBytes memory, int maxBytes) {
         this.logs = logs;
@@ -147,7 +146,10 @@ private final List<Taker> atALoss = new ArrayList<>();
             boolean isThin = turn.getKey() == Turn.STARVED || (turn.getKey() == Turn.URGENT && urgentIsThin);
             int part = isThin ? Shares.FEW_TOPICS : 2;
             all = all.thenCompose(before -> takeTurn(
-                    turn.getKey(), turn.getValue(), leavesRoom ? keptBytes + (maxBytes - keptBytes) / part : maxBytes)).thenCompose(taken -> readPastLosses());
+                            turn.getKey(),
+                            turn.getValue(),
+                            leavesRoom ? keptBytes + (maxBytes - keptBytes) / part : maxBytes))
+                    .thenCompose(taken -> readPastLosses());
         }
         return all.thenCompose(read -> findAborts(backlogs))
                 .thenCompose(read -> after(
@@ -299,8 +301,7 @@ private final List<Taker> atALoss = new ArrayList<>();
         private final PollResult topic;
         private long expectedBytes;
         private boolean closed;
- private boolean isPassingLoss;
- 
+        private boolean isPassingLoss;
 
         Taker(PollResult topic) {
             this.topic = topic;
@@ -313,7 +314,7 @@ private final List<Taker> atALoss = new ArrayList<>();
         }
 
         CompletableFuture<Boolean> copy(int bytes) {
- 
+
             return topic.copy(logs, bytes)
                     .thenApply(batches -> {
                         for (StoredBatch stored : batches) {
@@ -352,7 +353,8 @@ private final List<Taker> atALoss = new ArrayList<>();
                         // After a restore it may have expired, which the topic's start shows.
                         expired.add(topic);
                     }
-                    if (LostEntryException.caused(cause) && !topic.hasRecords() && !isPassingLoss) { atALoss.add(this);
+                    if (LostEntryException.caused(cause) && !topic.hasRecords() && !isPassingLoss) {
+                        atALoss.add(this);
                     } else {
                         topic.unreadable();
                     }

@@ -84,7 +84,8 @@ final class CopyCounter {
                             + " BookKeeper's auto-recovery restores them, if it runs and has a bookie to spare")
                     .formatted(shortLedgers, ledgers.size(), fewest));
         }
-        return new CopyReport(ledgers.size(), shortLedgers, shortEntries, fewest, 0, List.of(), draining, problems, 0, List.of());
+        return new CopyReport(
+                ledgers.size(), shortLedgers, shortEntries, fewest, 0, List.of(), draining, problems, 0, List.of());
     }
 
     private CompletableFuture<Integer> copiesOf(Ledger ledger, Set<BookieId> running) {

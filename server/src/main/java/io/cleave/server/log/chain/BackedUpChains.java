@@ -47,7 +47,8 @@ public final class BackedUpChains {
         return new BackedUpChains(backup)
                 .chains.entrySet().stream()
                         .filter(log -> table.mayReplay(Incarnation.ofLog(log.getKey())))
-                        .map(log -> replayOf(log.getKey(), log.getValue())).toList();
+                        .map(log -> replayOf(log.getKey(), log.getValue()))
+                        .toList();
     }
 
     public static BackupMark.Replayed replayOf(long logId, Chain chain) {

@@ -1,11 +1,12 @@
 package io.cleave.server.log.chain;
 
 import io.cleave.core.log.BackupMark;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.ExecutionException;
-import java.util.stream.Collectors;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+
 /**
  * The entries that stay on their disks for the newest backup, although they have left their chains. A restore finds all records
  * through the logs that it replays, so those stay from their checkpoints on, until no log has an entry from before the backup. It
@@ -42,7 +43,8 @@ final class BackupPins {
     private boolean isAnyRecordLeft() throws InterruptedException, ExecutionException, TimeoutException {
         for (long logId : logIds) {
             Chain known = chains.remembered(logId);
-            if ((known.equals(Chain.UNWRITTEN) || beginsBeforeBackup(logId, known)) && beginsBeforeBackup(logId, lookup.chain(logId))) {
+            if ((known.equals(Chain.UNWRITTEN) || beginsBeforeBackup(logId, known))
+                    && beginsBeforeBackup(logId, lookup.chain(logId))) {
                 return true;
             }
         }

@@ -186,7 +186,9 @@ public record Chain(
     }
 
     public Optional<Holes.Run> holeAt(long entry) {
-        return holding(entry).stream().flatMap(ledger -> ledger.holes().at(entry).stream()).findFirst();
+        return holding(entry).stream()
+                .flatMap(ledger -> ledger.holes().at(entry).stream())
+                .findFirst();
     }
 
     private long neededFrom(boolean mayBeReplayed, long released) {
@@ -195,7 +197,10 @@ public record Chain(
 
     /** A hole counts as a copy, and takes less room than one. */
     private int copyCount() {
-        return ledgers.stream().mapToInt(ledger -> ledger.copies().size() + ledger.holes().runs().size()).sum();
+        return ledgers.stream()
+                .mapToInt(
+                        ledger -> ledger.copies().size() + ledger.holes().runs().size())
+                .sum();
     }
 
     private List<Ledger> replaceOpen(List<Ledger> replacements) {

@@ -67,7 +67,8 @@ final class ChainFormats {
                 .setBeganAtTableVersion(ledger.beganAt().tableVersion())
                 .setJoinOrder(ledger.beganAt().writeOrder())
                 .setEndedAtTableVersion(ledger.endedAt().tableVersion())
-                .setEndedAtWriteOrder(ledger.endedAt().writeOrder()).addAllHoles(map(ledger.holes().runs(), ChainFormats::toProto))
+                .setEndedAtWriteOrder(ledger.endedAt().writeOrder())
+                .addAllHoles(map(ledger.holes().runs(), ChainFormats::toProto))
                 .build();
     }
 
@@ -80,11 +81,16 @@ final class ChainFormats {
                 proto.getAgeMs(),
                 proto.getExternalId(),
                 new StoreMoment(proto.getBeganAtTableVersion(), proto.getJoinOrder()),
-                new StoreMoment(proto.getEndedAtTableVersion(), proto.getEndedAtWriteOrder()), new Holes(map(proto.getHolesList(), ChainFormats::fromProto)));
+                new StoreMoment(proto.getEndedAtTableVersion(), proto.getEndedAtWriteOrder()),
+                new Holes(map(proto.getHolesList(), ChainFormats::fromProto)));
     }
 
     private static ChainProto.Hole toProto(Holes.Run run) {
-        return ChainProto.Hole.newBuilder().setFrom(run.from()).setTo(run.to()).setIsReclaimed(run.isReclaimed()).build();
+        return ChainProto.Hole.newBuilder()
+                .setFrom(run.from())
+                .setTo(run.to())
+                .setIsReclaimed(run.isReclaimed())
+                .build();
     }
 
     private static Holes.Run fromProto(ChainProto.Hole proto) {

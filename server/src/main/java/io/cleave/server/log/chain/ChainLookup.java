@@ -1,6 +1,5 @@
 package io.cleave.server.log.chain;
 
-import org.jspecify.annotations.Nullable;
 import io.cleave.core.table.Incarnation;
 import io.cleave.server.log.time.Scheduler;
 import java.util.HashSet;
@@ -12,6 +11,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the chain that a ledger belongs to, for one pass over a disk. It reads each chain once, and blocks to do so. */
 public final class ChainLookup {
@@ -19,13 +19,13 @@ public final class ChainLookup {
     private final Scheduler scheduler;
     private final Map<Integer, TreeSet<Long>> logsByNode;
     private final Set<Long> read = new HashSet<>();
- private final List<Long> logIds;
- private @Nullable BackupPins pins;
- private boolean hasKeptAnyForBackup;
+    private final List<Long> logIds;
+    private @Nullable BackupPins pins;
+    private boolean hasKeptAnyForBackup;
 
     public ChainLookup(List<Long> logIds, ChainStore chains, Scheduler scheduler) {
         this.logIds = logIds;
-this.chains = chains;
+        this.chains = chains;
         this.scheduler = scheduler;
         logsByNode = logIds.stream()
                 .collect(Collectors.groupingBy(
@@ -54,7 +54,7 @@ this.chains = chains;
     }
 
     /** Whether it may be deleted: it has left its chain, and the newest backup doesn't need it. */
- public boolean hasExpired(long ledgerId) throws InterruptedException, ExecutionException, TimeoutException {
+    public boolean hasExpired(long ledgerId) throws InterruptedException, ExecutionException, TimeoutException {
         boolean hasLeft = hasLeftItsChain(ledgerId);
         boolean isPinned = hasLeft && pinnedFrom(ledgerId) < Long.MAX_VALUE;
         hasKeptAnyForBackup |= isPinned;
@@ -71,7 +71,10 @@ this.chains = chains;
                 pinnedFrom(ledgerId),
                 hasLeftItsChain(ledgerId)
                         ? Long.MAX_VALUE
-                        : ledger(ledgerId).filter(ledger -> !ledger.isOpen()).map(Ledger::first).orElse(0L));
+                        : ledger(ledgerId)
+                                .filter(ledger -> !ledger.isOpen())
+                                .map(Ledger::first)
+                                .orElse(0L));
     }
 
     private boolean hasLeftItsChain(long ledgerId) throws InterruptedException, ExecutionException, TimeoutException {

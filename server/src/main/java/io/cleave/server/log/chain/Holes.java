@@ -1,9 +1,10 @@
 package io.cleave.server.log.chain;
 
-import java.util.Comparator;
-import java.util.Optional;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+
 /**
  * The runs of an ended ledger's entries that are gone for good. A copy is whole without them, so repair gives the other entries
  * their three copies, and a drain can end. They need format level 6.
@@ -21,7 +22,9 @@ public record Holes(List<Run> runs) {
     }
 
     public Optional<Run> at(long entry) {
-        return runs.stream().filter(run -> run.from() <= entry && entry < run.to()).findFirst();
+        return runs.stream()
+                .filter(run -> run.from() <= entry && entry < run.to())
+                .findFirst();
     }
 
     /** The first entry from this one on that is in no hole. */
@@ -41,7 +44,8 @@ public record Holes(List<Run> runs) {
     /** What is known of an entry stays, so the new run counts only up to the next of these. */
     Holes with(Run found) {
         long from = skip(found.from());
-        long to = runs.stream().mapToLong(Run::from).filter(first -> first > from).reduce(found.to(), Math::min);
+        long to =
+                runs.stream().mapToLong(Run::from).filter(first -> first > from).reduce(found.to(), Math::min);
         if (from >= to) {
             return this;
         }

@@ -105,7 +105,8 @@ public record Ledger(
     }
 
     private Ledger withEachCopy(UnaryOperator<Copy> change) {
-        return new Ledger(id, first, end, copies.stream().map(change).toList(), ageMs, externalId, beganAt, endedAt, holes);
+        return new Ledger(
+                id, first, end, copies.stream().map(change).toList(), ageMs, externalId, beganAt, endedAt, holes);
     }
 
     /** Two, except in a cluster of one node. */
@@ -219,15 +220,18 @@ public record Ledger(
 
     /** Of an ended ledger: whether a live node still has a disk that holds all of it. */
     public boolean hasWholeCopyInReach(Table table) {
-        return holes.isEmpty() && copies.stream().anyMatch(copy -> {
-            Member member = table.member(copy.node());
-            return copy.whole() == end && member != null && member.live() && !copy.isReplaced(table);
-        });
+        return holes.isEmpty()
+                && copies.stream().anyMatch(copy -> {
+                    Member member = table.member(copy.node());
+                    return copy.whole() == end && member != null && member.live() && !copy.isReplaced(table);
+                });
     }
 
     /** Whether repair may need its replaced disks, since it has ended and no other is known to hold all of it. */
     public boolean mayNeedReplacedDisks(Table table) {
-        return !isOpen() && hasLostItsDisks(table) && copies.stream().allMatch(copy -> copy.whole() < end || copy.isReplaced(table));
+        return !isOpen()
+                && hasLostItsDisks(table)
+                && copies.stream().allMatch(copy -> copy.whole() < end || copy.isReplaced(table));
     }
 
     /** The nodes whose disks for it were replaced and not given up, and so may still come back. */
@@ -276,6 +280,8 @@ public record Ledger(
                 copies.stream().filter(copy -> copy.node() != node).toList(),
                 ageMs,
                 externalId,
-                beganAt, endedAt, holes);
+                beganAt,
+                endedAt,
+                holes);
     }
 }

@@ -1,11 +1,11 @@
 package io.cleave.server.log.chain;
 
-import java.util.List;
 import com.google.common.cache.CacheBuilder;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Table;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -44,7 +44,9 @@ public final class ReclaimedFronts {
     private CompletableFuture<Long> firstLeft(long logId, long firstListed) {
         List<Ledger> ledgers = chains.borrowed().newest(logId).ledgers();
         // A disk that was slow to delete may still have earlier entries, and a search would stop at those.
-        long firstKept = ledgers.stream().mapToLong(ledger -> ledger.holes().reclaimedTo()).reduce(firstListed, Math::max);
+        long firstKept = ledgers.stream()
+                .mapToLong(ledger -> ledger.holes().reclaimedTo())
+                .reduce(firstListed, Math::max);
         // What went with its disks hasn't expired.
         long end = ledgers.stream()
                 .takeWhile(ledger -> !ledger.isOpen() && !wentWithItsDisks(ledger))

@@ -1,6 +1,5 @@
 package io.cleave.server.log.retention;
 
-import java.util.stream.Collectors;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
 import io.cleave.core.table.Zones;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * How well the logs are replicated, for an operator.
@@ -36,11 +36,11 @@ public record CopyReport(
         Map<Integer, Integer> draining,
         List<String> storageProblems,
         int unspreadLedgers,
- List<Integer> awaitedDisks) {
+        List<Integer> awaitedDisks) {
     /** An older server's report has no storage problems, and awaits no disks. */
     public CopyReport {
         storageProblems = Objects.requireNonNullElse(storageProblems, List.of());
- awaitedDisks = Objects.requireNonNullElse(awaitedDisks, List.of());
+        awaitedDisks = Objects.requireNonNullElse(awaitedDisks, List.of());
     }
 
     public static CopyReport of(List<Ledger> ledgers, Table table) {
@@ -86,7 +86,12 @@ public record CopyReport(
                 draining,
                 List.of(),
                 unspread,
- lacking.stream().filter(ledger -> ledger.mayNeedReplacedDisks(table)).flatMap(ledger -> ledger.awaitedDisks(table).stream()).distinct().sorted().toList());
+                lacking.stream()
+                        .filter(ledger -> ledger.mayNeedReplacedDisks(table))
+                        .flatMap(ledger -> ledger.awaitedDisks(table).stream())
+                        .distinct()
+                        .sorted()
+                        .toList());
     }
 
     /** Of reports that {@link #of} has made of different ledgers, with the same members. There must be at least one. */
@@ -106,7 +111,12 @@ public record CopyReport(
                         .toList(),
                 draining,
                 List.of(),
-                parts.stream().mapToInt(CopyReport::unspreadLedgers).sum(), parts.stream().flatMap(part -> part.awaitedDisks.stream()).distinct().sorted().toList());
+                parts.stream().mapToInt(CopyReport::unspreadLedgers).sum(),
+                parts.stream()
+                        .flatMap(part -> part.awaitedDisks.stream())
+                        .distinct()
+                        .sorted()
+                        .toList());
     }
 
     /** In plain words, and empty if all is well. */
@@ -125,9 +135,12 @@ public record CopyReport(
                                                     + " are down, and after repair.delay their copies are made again if another machine is free"));
         }
         if (!awaitedDisks.isEmpty()) {
-            problems.add(("the disks that nodes %s had before may hold the last copies of some records. If this lasts, put them"
-                            + " back, or give them up with 'cleave node accept-loss %s'")
-                    .formatted(awaitedDisks, awaitedDisks.stream().map(String::valueOf).collect(Collectors.joining(" "))));
+            problems.add(
+                    ("the disks that nodes %s had before may hold the last copies of some records. If this lasts, put them"
+                                    + " back, or give them up with 'cleave node accept-loss %s'")
+                            .formatted(
+                                    awaitedDisks,
+                                    awaitedDisks.stream().map(String::valueOf).collect(Collectors.joining(" "))));
         }
         if (unspreadLedgers > 0) {
             problems.add(

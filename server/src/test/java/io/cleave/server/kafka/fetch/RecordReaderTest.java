@@ -1,8 +1,5 @@
 package io.cleave.server.kafka.fetch;
 
-import org.apache.kafka.common.protocol.Errors;
-import io.cleave.core.log.LostEntryException;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.Clock;
@@ -13,6 +10,7 @@ import io.cleave.core.archive.Extent;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.Logs;
+import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.node.warmup.MemoryLogs;
@@ -35,6 +33,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
@@ -340,7 +339,8 @@ class RecordReaderTest implements Clock, Logs.Listener {
     void aReaderOfAnOrdinaryTopicPassesOnlyRecordsThatAnOperatorHasGivenUp() {
         Topic topic = Topic.created("t");
         for (int offset = 0; offset < 3; offset++) {
-            ByteBuffer batch = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1])).buffer();
+            ByteBuffer batch = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1]))
+                    .buffer();
             topic.store(new Append("t", topic.hash(), Append.NO_PRODUCER, 0, 0, 1, 0, batch), log, 0);
             log.flushEntry();
         }
@@ -354,9 +354,12 @@ class RecordReaderTest implements Clock, Logs.Listener {
         for (PollResult each : List.of(past, atTheEnd)) {
             each.tellOfLoss();
             assertThat(each.error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
-            }
-assertThat(List.of(past, atTheEnd)).extracting(each -> each.describe((short) 12).logStartOffset()).containsExactly(2L, 3L);
-        assertThat(readWithout(2, new IllegalStateException("a node is away"), topic).error())
+        }
+        assertThat(List.of(past, atTheEnd))
+                .extracting(each -> each.describe((short) 12).logStartOffset())
+                .containsExactly(2L, 3L);
+        assertThat(readWithout(2, new IllegalStateException("a node is away"), topic)
+                        .error())
                 .isEqualTo(Errors.KAFKA_STORAGE_ERROR);
     }
 
@@ -380,7 +383,8 @@ assertThat(List.of(past, atTheEnd)).extracting(each -> each.describe((short) 12)
         SessionCursor cursor = new SessionCursor(session, PartitionRef.named("t"));
         cursor.moveTo(0, 1 << 20);
         PollResult result = new PollResult(cursor, topic.view());
-        assertThat(new RecordReader(lacking, this, Runnable::run, memory, 1 << 20).read(List.of(result))).isCompleted();
+        assertThat(new RecordReader(lacking, this, Runnable::run, memory, 1 << 20).read(List.of(result)))
+                .isCompleted();
         return result;
     }
 }

@@ -1,10 +1,10 @@
 package io.cleave.server.log.chain;
 
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ChainTest {
@@ -22,7 +22,15 @@ class ChainTest {
                 Collections.nCopies(
                         Chain.MAX_LEDGERS,
                         new Ledger(
-                                big, big, big, copies, big, 0, new StoreMoment(big, big), new StoreMoment(big, big), Holes.NONE)),
+                                big,
+                                big,
+                                big,
+                                copies,
+                                big,
+                                0,
+                                new StoreMoment(big, big),
+                                new StoreMoment(big, big),
+                                Holes.NONE)),
                 big,
                 big,
                 big,
@@ -32,7 +40,8 @@ class ChainTest {
         assertThat(largest.join(Ledger.on(big + 1, List.of(0, 1, 2)))).isEqualTo(largest.closing());
         assertThat(largest.repair(big, ledger -> ledger.with(new Copy(1, 0, 0, 0, 0))))
                 .isEqualTo(largest);
-        assertThat(largest.repair(big, ledger -> ledger.withHole(new Holes.Run(0, 1, false)))).isEqualTo(largest);
+        assertThat(largest.repair(big, ledger -> ledger.withHole(new Holes.Run(0, 1, false))))
+                .isEqualTo(largest);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.cleave.server.log.retention;
 
-import io.cleave.server.log.chain.BackedUpChains;
 import static io.cleave.server.log.LogCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +21,7 @@ import io.cleave.server.log.builtin.disk.Entries;
 import io.cleave.server.log.builtin.space.DiskSweeper;
 import io.cleave.server.log.builtin.wire.Bookies;
 import io.cleave.server.log.builtin.wire.Envelope;
+import io.cleave.server.log.chain.BackedUpChains;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.time.Scheduler;
@@ -238,7 +238,9 @@ class SizeLimitTest {
     @Test
     void theNewestBackupsCheckpointStaysOnDiskWhileAnyLogHasEntriesFromBeforeIt() throws Exception {
         WrittenLog quiet = close(1, cluster.write(1).save(1));
-        cluster.chains.update(quiet.id, chain -> chain.withEach(ledger -> ledger.without(DISK))).join();
+        cluster.chains
+                .update(quiet.id, chain -> chain.withEach(ledger -> ledger.without(DISK)))
+                .join();
         store().forget(cluster.lastLedger(quiet).id());
         cluster.members.retain(new Retention(Retention.DEFAULT.ageMs(), 1L << 40));
         WrittenLog log = fillFiles(cluster.write(0), 3);
@@ -254,8 +256,8 @@ class SizeLimitTest {
         assertThat(cluster.chain(log).firstKept()).isBetween(28L, 32L);
         assertThat(store().firstMissing(ledgerId, 10)).isEqualTo(backedUp);
         assertThat(store().firstMissing(ledgerId, 9)).isEqualTo(9);
- // Beside the checkpoint's file, the one in which the limit ends stays whole.
-assertThat(bytesOnDisk()).isLessThan((12L + 2 * ENTRIES_PER_FILE) * ENTRY_BYTES);
+        // Beside the checkpoint's file, the one in which the limit ends stays whole.
+        assertThat(bytesOnDisk()).isLessThan((12L + 2 * ENTRIES_PER_FILE) * ENTRY_BYTES);
 
         cluster.chains.update(quiet.id, chain -> chain.dropBelow(1, false, 1)).join();
         limitTo(12);

@@ -1,26 +1,28 @@
 package io.cleave.server.log.sim;
 
-import org.junit.jupiter.api.extension.ExtendWith;
-import org.junit.jupiter.api.Test;
+import static io.cleave.core.sim.World.MS;
+import static io.cleave.core.sim.World.SECOND;
+
+import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.sim.Cluster;
+import io.cleave.core.sim.ClusterShape;
+import io.cleave.core.sim.Nemesis;
+import io.cleave.core.sim.Seeds;
+import io.cleave.core.sim.World;
+import io.cleave.core.table.Member;
+import io.cleave.core.table.Retention;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.retention.CopyReport;
-import io.cleave.core.table.Retention;
-import io.cleave.core.table.Member;
-import io.cleave.core.coordinator.request.OperatorRequest;
-import io.cleave.core.sim.Nemesis;
-import io.cleave.core.sim.ClusterShape;
-import io.cleave.core.sim.Cluster;
-import io.cleave.core.sim.World;
-import io.cleave.core.sim.Seeds;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.Objects;
-import java.util.List;
-import java.io.IOException;
-import static io.cleave.core.sim.World.SECOND;
-import static io.cleave.core.sim.World.MS;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
 /** Three of five disks go at once under traffic, while some copies lag. The operator gives them up, and drains the other two. */
 @ExtendWith(QuietSimulation.class)
 class GivenUpDisksSimulationTest {
@@ -57,7 +59,9 @@ class GivenUpDisksSimulationTest {
             for (int cuts = 0; cuts < 6; cuts++) {
                 world.after(
                         world.between(100 * MS, 2 * SECOND),
-                        cluster.wire.cut(world.any(cluster.nodes).address(), world.any(cluster.nodes).address()));
+                        cluster.wire.cut(
+                                world.any(cluster.nodes).address(),
+                                world.any(cluster.nodes).address()));
                 world.runFor(world.between(100 * MS, SECOND));
             }
             cluster.traffic.stop();
@@ -70,12 +74,19 @@ class GivenUpDisksSimulationTest {
                 cluster.nemesis.strike(Nemesis.Fault.KILL, machine.host, SECOND);
             }
             world.runFor(5 * SECOND);
-            lost.forEach(machine -> insistOn(new OperatorRequest.AcceptLoss(machine.host.id(), "operator"), machine, member -> member.lossAcceptedAt() > 0));
+            lost.forEach(machine -> insistOn(
+                    new OperatorRequest.AcceptLoss(machine.host.id(), "operator"),
+                    machine,
+                    member -> member.lossAcceptedAt() > 0));
             for (Machine machine : logs.machines().subList(3, 5)) {
                 insistOn(new OperatorRequest.Drain(machine.host.id(), true, "operator"), machine, Member::draining);
             }
 
-            await("the status is clear", () -> CopyReport.of(logs.audit.allLedgers(), cluster.store.table()).problems().isEmpty());
+            await(
+                    "the status is clear",
+                    () -> CopyReport.of(logs.audit.allLedgers(), cluster.store.table())
+                            .problems()
+                            .isEmpty());
             logs.audit.logIds().forEach(logId -> requireCopies(logId, lost));
         }
 
@@ -84,14 +95,18 @@ class GivenUpDisksSimulationTest {
                 LongStream.range(ledger.first(), ledger.end())
                         .filter(entry -> logs.audit.isOwed(logId, entry))
                         .forEach(entry -> world.require(
-                                machines.stream().allMatch(machine -> machine.disk.entriesOf(ledger.id()).containsKey(entry)),
+                                machines.stream()
+                                        .allMatch(machine -> machine.disk
+                                                .entriesOf(ledger.id())
+                                                .containsKey(entry)),
                                 () -> "lost: entry " + entry + " of " + ledger));
             }
         }
 
         private void insistOn(OperatorRequest request, Machine machine, Predicate<Member> isDone) {
             await(request + " is carried out", () -> {
-                boolean done = isDone.test(Objects.requireNonNull(cluster.store.table().member(machine.host.id())));
+                boolean done =
+                        isDone.test(Objects.requireNonNull(cluster.store.table().member(machine.host.id())));
                 if (!done) {
                     cluster.leader().request(request, answer -> {});
                 }

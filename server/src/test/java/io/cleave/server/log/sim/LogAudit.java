@@ -1,9 +1,9 @@
 package io.cleave.server.log.sim;
 
-import io.cleave.core.log.LostEntryException;
 import com.google.common.collect.Iterables;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.LogReader;
+import io.cleave.core.log.LostEntryException;
 import io.cleave.core.sim.Host;
 import io.cleave.core.sim.World;
 import io.cleave.core.table.Incarnation;
@@ -63,7 +63,7 @@ final class LogAudit {
     private final Map<Long, Syncs> ledgers = new HashMap<>();
     private final SizeRule sizeRule;
     private final BitSet givenUp = new BitSet();
-private long acknowledgedEntries;
+    private long acknowledgedEntries;
 
     LogAudit(RealLogs layer, FakeZooKeeper zooKeeper) {
         this.layer = layer;
@@ -90,8 +90,12 @@ private long acknowledgedEntries;
     boolean isOwed(long logId, long entry) {
         return givenUp.isEmpty()
                 || ledgers.entrySet().stream()
- .filter(each -> each.getKey() >= chainOf(logId).holding(entry).stream().mapToLong(Ledger::id).min().orElse(chainOf(logId).lastLedgerId()))
- .map(Map.Entry::getValue)
+                        .filter(each -> each.getKey()
+                                >= chainOf(logId).holding(entry).stream()
+                                        .mapToLong(Ledger::id)
+                                        .min()
+                                        .orElse(chainOf(logId).lastLedgerId()))
+                        .map(Map.Entry::getValue)
                         .filter(syncs -> syncs.log().id == logId)
                         .flatMapToInt(syncs -> syncs.disks().getOrDefault(entry, new BitSet()).stream())
                         .anyMatch(disk -> !givenUp.get(disk));
@@ -262,7 +266,9 @@ private long acknowledgedEntries;
         } else if (Expired.caused(failure)) {
             world.require(entry < chainOf(logId).firstKept(), () -> name(logId, entry) + " was called expired");
         } else if (LostEntryException.caused(failure)) {
-            world.require(!isOwed(logId, entry) || entry >= readableEnd(logId), () -> name(logId, entry) + " was called lost");
+            world.require(
+                    !isOwed(logId, entry) || entry >= readableEnd(logId),
+                    () -> name(logId, entry) + " was called lost");
         }
     }
 
@@ -335,7 +341,8 @@ private long acknowledgedEntries;
     private void checkEnded(long logId, Ledger ledger) {
         for (long each = ledger.first(); each < ledger.end(); each++) {
             long entry = each;
-            world.require(reachedTwoDisks(ledger, entry),
+            world.require(
+                    reachedTwoDisks(ledger, entry),
                     () -> "one copy: " + name(logId, entry) + " is in " + ledger + ", but two disks never had it");
         }
         ledger.copies().forEach(copy -> requireThere(ledger, copy));
@@ -353,7 +360,11 @@ private long acknowledgedEntries;
                             .subMap(ledger.first(), copy.whole())
                             .size();
                     world.require(
-                            held == LongStream.range(ledger.first(), copy.whole()).filter(entry -> ledger.holes().at(entry).isEmpty()).count(),
+                            held
+                                    == LongStream.range(ledger.first(), copy.whole())
+                                            .filter(entry ->
+                                                    ledger.holes().at(entry).isEmpty())
+                                            .count(),
                             () -> "not whole: %s has %d of the %d entries that are claimed for node %d in %s"
                                     .formatted(bookie.disk, held, copy.whole() - ledger.first(), copy.node(), ledger));
                 });

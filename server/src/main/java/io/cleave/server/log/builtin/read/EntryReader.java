@@ -191,9 +191,13 @@ public final class EntryReader {
         } else if (chain.state() == Chain.State.CLOSED && entry >= chain.end() && mayHaveLostItsEnd(read.key.logId())) {
             finish(read).completeExceptionally(new LostEntryException(read.key.logId(), entry));
         } else if (chain.holeAt(entry).isPresent()) {
-            finish(read).completeExceptionally(chain.holeAt(entry).get().isReclaimed()
-                    ? reclaimed(read.key, chain.holding(entry).get(0).id())
-                    : new LostEntryException(read.key.logId(), entry));
+            finish(read)
+                    .completeExceptionally(
+                            chain.holeAt(entry).get().isReclaimed()
+                                    ? reclaimed(
+                                            read.key,
+                                            chain.holding(entry).get(0).id())
+                                    : new LostEntryException(read.key.logId(), entry));
         } else {
             findSources(read);
             askNext(read);

@@ -1,10 +1,7 @@
 package io.cleave.server.log.builtin.repair;
 
-import org.jspecify.annotations.Nullable;
-import io.cleave.core.log.LostEntryException;
-import java.util.TreeMap;
-import java.util.Map;
 import com.google.common.primitives.Longs;
+import io.cleave.core.log.LostEntryException;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.pace.Pacer;
@@ -16,16 +13,17 @@ import io.cleave.server.log.builtin.wire.Envelope;
 import io.cleave.server.log.chain.Copy;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.time.Scheduler;
-import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Adds what one copy of an ended ledger lacks, a stretch at a time and as fast as its {@link Pacer} allows. It blocks. */
 public final class CopyFiller {
@@ -120,8 +118,10 @@ public final class CopyFiller {
             throws InterruptedException, ExecutionException, TimeoutException {
         long missing = ledger.first();
         do {
-            BookieAnswer answer = scheduler.await(
-                    bookies.read(target.id(), ledger.id(), EntryIds.firstMissing(ledger.holes().skip(missing))));
+            BookieAnswer answer = scheduler.await(bookies.read(
+                    target.id(),
+                    ledger.id(),
+                    EntryIds.firstMissing(ledger.holes().skip(missing))));
             if (!answer.has()) {
                 return OptionalLong.empty();
             }

@@ -1,21 +1,22 @@
 package io.cleave.server.log.builtin.repair;
 
-import io.cleave.server.log.time.Scheduler;
-import io.cleave.server.log.chain.Ledger;
-import io.cleave.server.log.chain.Holes;
-import io.cleave.server.log.chain.ChainStore;
-import io.cleave.server.log.builtin.wire.EntryIds;
-import io.cleave.server.log.builtin.wire.Bookies;
-import io.cleave.core.table.Table;
-import io.cleave.core.table.FormatLevel;
-import io.cleave.core.log.LostEntryException;
-import io.cleave.core.Futures;
 import com.google.common.primitives.Longs;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.ExecutionException;
-import java.util.stream.Stream;
-import java.util.Optional;
+import io.cleave.core.Futures;
+import io.cleave.core.log.LostEntryException;
+import io.cleave.core.table.FormatLevel;
+import io.cleave.core.table.Table;
+import io.cleave.server.log.builtin.wire.Bookies;
+import io.cleave.server.log.builtin.wire.EntryIds;
+import io.cleave.server.log.chain.ChainStore;
+import io.cleave.server.log.chain.Holes;
+import io.cleave.server.log.chain.Ledger;
+import io.cleave.server.log.time.Scheduler;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+
 /** Finds how many entries are gone with one that repair has found to be gone for good. It blocks. */
 final class HoleFinder {
     private final ChainStore chains;
@@ -35,13 +36,14 @@ final class HoleFinder {
         if (table.formatLevel() < FormatLevel.SIXTH || (isReclaimed && hasOutlivedTheRestore(ledger))) {
             return Optional.empty();
         }
-        List<Integer> holders = Stream.concat(
-                        ledger.nodes().stream(), ledger.otherLiveNodes(table).stream())
+        List<Integer> holders = Stream.concat(ledger.nodes().stream(), ledger.otherLiveNodes(table).stream())
                 .toList();
-        List<Long> nextHeld = scheduler.await(Futures.all(holders, node -> bookies.read(node, ledger.id(), EntryIds.firstHeld(gone.entry + 1))
-                .thenApply(answer -> answer.has()
-                        ? Longs.fromByteArray(answer.payload())
-                        : ledger.doesWithout(node, table) ? ledger.end() : gone.entry)));
+        List<Long> nextHeld = scheduler.await(Futures.all(
+                holders,
+                node -> bookies.read(node, ledger.id(), EntryIds.firstHeld(gone.entry + 1))
+                        .thenApply(answer -> answer.has()
+                                ? Longs.fromByteArray(answer.payload())
+                                : ledger.doesWithout(node, table) ? ledger.end() : gone.entry)));
         long to = nextHeld.stream().reduce(ledger.end(), Math::min);
         return to > gone.entry ? Optional.of(new Holes.Run(gone.entry, to, isReclaimed)) : Optional.empty();
     }

@@ -1,6 +1,5 @@
 package io.cleave.server.log.builtin.repair;
 
-import io.cleave.server.log.chain.Holes;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
@@ -8,6 +7,7 @@ import io.cleave.server.log.builtin.pace.Deadline;
 import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Copy;
+import io.cleave.server.log.chain.Holes;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.time.Scheduler;
 import java.time.Duration;
@@ -81,7 +81,7 @@ public final class Repairer implements AutoCloseable {
         this.tables = tables;
         this.chains = chains;
         this.filler = filler;
- holes = new HoleFinder(chains, filler.bookies, scheduler);
+        holes = new HoleFinder(chains, filler.bookies, scheduler);
         this.absences = absences;
         this.deadline = deadline;
         this.scheduler = scheduler;
@@ -290,6 +290,7 @@ public final class Repairer implements AutoCloseable {
 
     private Chain change(Job job, UnaryOperator<Ledger> change)
             throws InterruptedException, ExecutionException, TimeoutException {
-        return scheduler.await(chains.update(job.logId(), chain -> chain.repair(job.ledger().id(), change)));
+        return scheduler.await(
+                chains.update(job.logId(), chain -> chain.repair(job.ledger().id(), change)));
     }
 }

@@ -11,7 +11,6 @@ import io.cleave.server.log.builtin.disk.FileId;
 import io.cleave.server.log.builtin.disk.Stretch;
 import io.cleave.server.log.chain.ChainLookup;
 import io.cleave.server.log.chain.ChainStore;
-import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.chain.Rotation;
 import io.cleave.server.log.retention.Sweeper;
 import io.cleave.server.log.time.Scheduler;
@@ -84,7 +83,7 @@ public final class DiskSweeper implements Sweeper {
             SizeLimiter limiter = new SizeLimiter(node, table, chains, lookup, bookie, scheduler);
             wantedForSize = limiter.dropOldest(keptStretches(retention, lookup));
             forgetExpiredLedgers(store.ledgers(), lookup, table);
- isHeld = limiter.isHeldByBackup() || lookup.hasKeptAnyForBackup();
+            isHeld = limiter.isHeldByBackup() || lookup.hasKeptAnyForBackup();
         }
         if (scrapes) {
             deleteEmptiedFiles(retention, lookup);
