@@ -1,5 +1,6 @@
 package io.cleave.core.node.courier;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.topic.OwedRecords;
@@ -14,9 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads back what a partition's earlier owners stored beyond its cursor, so that their errands can be repeated. */
 public final class InheritedBatches<T> {
+    public static final long HEAP_BYTES_PER_READ = 8 << 20;
+
     private static final long RETRY_NANOS = Duration.ofMillis(100).toNanos();
     private static final int BYTES_PER_READ = 1 << 20;
-    private static final long HEAP_BYTES_PER_READ = 8 << 20;
 
     /** What is to be done with the batches. The first two methods are called off the node's thread, and the others in order. */
     public interface Heir<T> {
@@ -57,6 +59,10 @@ public final class InheritedBatches<T> {
         return readTo >= end;
     }
 
+    public boolean isReading() {
+        return readAtNanos == Long.MAX_VALUE;
+    }
+
     public Optional<String> trouble(long nowNanos) {
         return Optional.ofNullable(failure)
                 .filter(cause -> nowNanos - failingSinceNanos > Courier.WORRYING_WAIT_NANOS)
@@ -86,7 +92,8 @@ public final class InheritedBatches<T> {
                 .thenAccept(found -> environment.background().execute(() -> {
                     List<Parsed<T>> parsed = parse(found, from);
                     environment.mailbox().execute(() -> judge(owed, parsed, found.failure()));
-                }));
+                }))
+                .exceptionally(Bugs::report);
     }
 
     private List<Parsed<T>> parse(Reading found, long from) {

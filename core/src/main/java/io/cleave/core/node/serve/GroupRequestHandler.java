@@ -9,6 +9,7 @@ import io.cleave.core.group.GroupError;
 import io.cleave.core.group.GroupIds;
 import io.cleave.core.group.GroupList;
 import io.cleave.core.group.GroupRequest;
+import io.cleave.core.group.GroupResponse.Subscriber;
 import io.cleave.core.group.GroupResponse.Summary;
 import io.cleave.core.item.ItemKind;
 import io.cleave.core.log.RecordKind;
@@ -106,6 +107,11 @@ public final class GroupRequestHandler {
                                 .toList(),
                         served),
                 answer);
+    }
+
+    /** For a group which is served here. */
+    public List<Subscriber> subscribersOf(Group group) {
+        return Objects.requireNonNull(runtime.machineOf(group.hash())).subscribers();
     }
 
     /** For a transaction that is open in a group which is served here. */

@@ -122,7 +122,7 @@ public final class HttpServer implements AutoCloseable {
 
     private void accept(Channel channel) {
         channel.config().setRecvByteBufAllocator(new FixedRecvByteBufAllocator(BYTES_PER_TURN).maxMessagesPerRead(1));
-        keys.ifPresent(own -> channel.pipeline().addLast(own.handler(Keys.Side.SERVING_CLIENTS, channel.alloc())));
+        keys.ifPresent(own -> waiting.beginTls(channel, own.handler(Keys.Side.SERVING_CLIENTS, channel.alloc())));
         HttpConnection connection = new HttpConnection(channel, waiting, unsent, this::answer);
         channel.pipeline().addLast(FewHeaders.codec(), new BodyReader(connection::isAnswering), connection);
     }

@@ -1,10 +1,10 @@
 package io.cleave.server.kafka.wire;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.wire.OpenRequests.Slot;
-import io.cleave.server.net.PendingChannels;
 import io.cleave.server.security.Principal;
 import io.cleave.server.security.Throttles;
 import io.netty.buffer.ByteBuf;
@@ -57,7 +57,7 @@ final class Inbox {
         this.channel = channel;
         this.open = open;
         gateOpened = () -> connection.post(this::resume);
-        machine = PendingChannels.sourceOf(channel);
+        machine = connection.machine;
     }
 
     void received(ByteBuf bytes) {
@@ -99,6 +99,11 @@ final class Inbox {
     boolean hasStalled() {
         Slot slot = beingRead();
         return slot != null && progress.hasStalled(connection.nanos(), slot.budget.isContended());
+    }
+
+    /** Of the request that is being read. */
+    MemoryPool budget() {
+        return Objects.requireNonNull(beingRead()).budget;
     }
 
     /** Nothing tells a waiting request that there is memory to read more of it. */
@@ -281,7 +286,7 @@ final class Inbox {
     private void pause(long nanos) {
         ScheduledFuture<?> earlier = throttled;
         if (earlier == null || (earlier.getDelay(TimeUnit.NANOSECONDS) < nanos && earlier.cancel(false))) {
-            throttled = channel.eventLoop().schedule(this::endThrottle, nanos, TimeUnit.NANOSECONDS);
+            throttled = channel.eventLoop().schedule(Bugs.guarded(this::endThrottle), nanos, TimeUnit.NANOSECONDS);
         }
     }
 
