@@ -555,6 +555,10 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A carrier that moved while its heir was reading could leave a batch out of its member](bugs/heir-delivers-past-dropped-batch.md) | fixed |
 | [An exception in a task or a callback leaves work undone in silence](bugs/kb16-swallowed-exceptions.md) | fixed |
 | [After an accepted loss, a node that had a lost ledger couldn't be drained](bugs/drain-never-ends-after-loss.md) | fixed |
+| [After a restore, a topic that was once kept couldn't be read from its start](bugs/restore-blocks-lapsed-readers.md) | fixed |
+| [After a restore under a size limit, the status kept failing](bugs/restore-leaves-status-failing.md) | fixed |
+| [On BookKeeper, nothing was served after the restore of an old backup](bugs/old-backup-strands-bookkeeper.md) | fixed |
+| [A restore brought a long-lived topic under the size limit](bugs/restore-exposes-long-lived-topic.md) | fixed |
 | [After a restore, one replaced disk kept ordinary topics from being read from their start](bugs/replaced-disk-blocks-restored-readers.md) | fixed |
 | [A compacted topic's lost catalogue took blocks that had sound copies](bugs/lost-catalogue-takes-whole-blocks.md) | fixed |
 | [The steps for a migration and a second site still lost or skipped records](bugs/mirror-steps-miss-cases.md) | fixed |

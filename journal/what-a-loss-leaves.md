@@ -30,4 +30,4 @@ None of the rejected options was measured, and neither was the time that a searc
 - [Batches of no known life](bugs/batches-of-no-known-life.md) are written off with a lost node, since they may belong to a deleted topic of the same name.
 - A compacted topic [keeps the blocks of a lost catalogue](bugs/lost-catalogue-takes-whole-blocks.md), unless they could bring a deleted key back.
 - Where an earlier restore had offsets given out again, a search prefers the later log's batch. If that one is lost too, it can find the one that the restore gave up.
-- The BookKeeper engine neither searches nor checks its kept topics at once.
+- The BookKeeper engine doesn't search.

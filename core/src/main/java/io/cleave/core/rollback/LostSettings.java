@@ -55,7 +55,7 @@ public record LostSettings(
         changed.sort(Comparator.comparing(token -> !token.revoked()));
         return new LostSettings(
                 remembered.version(),
-                longerOf(retention, remembered.retention()),
+                longerOf(retention, remembered),
                 List.copyOf(changed),
                 gated || remembered.rounds().gated(),
                 changesBetween(firstTable.families(), remembered.families()));
@@ -130,10 +130,13 @@ public record LostSettings(
                         .toList());
     }
 
-    private static Retention longerOf(Retention one, Retention later) {
+    /** A longer age would bring topics under the size limit that the remembered one spared, so the limit then goes. */
+    private static Retention longerOf(Retention one, Snapshot remembered) {
+        Retention later = remembered.retention();
+        boolean exposesTopics = remembered.rounds().gated() && one.sparesFewerThan(later);
         return new Retention(
                 Math.max(one.ageMs(), later.ageMs()),
-                one.limitsSize() && later.limitsSize()
+                one.limitsSize() && later.limitsSize() && !exposesTopics
                         ? Math.max(one.maxBytes(), later.maxBytes())
                         : Retention.UNLIMITED,
                 later.reclaimAfterMs());

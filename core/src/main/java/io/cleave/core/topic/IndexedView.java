@@ -41,16 +41,20 @@ record IndexedView(
         if (deletedBefore == end) {
             return CompletableFuture.completedFuture(end);
         }
-        // What a lost node led to hasn't expired, as far as anybody can tell.
+        return startOfWhatIsLeft(logs, deletedBefore);
+    }
+
+    /** What a lost node led to hasn't expired, as far as anybody can tell. */
+    CompletableFuture<Long> startOfWhatIsLeft(LogReader logs, long from) {
         return startBy(
                 new StartFinder(
                         logs::firstLeft,
-                        deletedBefore,
+                        from,
                         (pointer, until) -> childrenOf(logs, pointer, until)
                                 .exceptionallyCompose(failure -> LostEntryException.caused(failure)
                                         ? CompletableFuture.completedFuture(List.of())
                                         : CompletableFuture.failedFuture(failure))),
-                deletedBefore);
+                from);
     }
 
     @Override

@@ -83,7 +83,7 @@ public final class KeptView implements TopicView {
     @Override
     public CompletableFuture<Long> start(LogReader logs) {
         return archive.hasLapsed()
-                ? tailStartUnder(logs, logs::firstKept)
+                ? tail.startOfWhatIsLeft(logs, tailStart())
                         .thenApply(start -> start > tailStart() ? start : deletedBefore())
                 : CompletableFuture.completedFuture(deletedBefore());
     }
@@ -101,6 +101,14 @@ public final class KeptView implements TopicView {
         return keepingItsPlace(reader.blocksFrom(List.of(root), offset, maxBytes)
                 .thenCompose(blocks -> Futures.allJoined(blocks, block -> reader.batchesOf(block, offset)))
                 .thenApply(batches -> firstThatFit(batches, maxBytes)));
+    }
+
+    /** No rewrite writes off what a lapsed topic's tail has lost. */
+    @Override
+    public CompletableFuture<List<StoredBatch>> readWhatIsLeft(LogReader logs, long offset, int maxBytes) {
+        return archive.hasLapsed() && offset >= tailStart()
+                ? tail.readWhatIsLeft(logs, offset, maxBytes)
+                : read(logs, offset, maxBytes);
     }
 
     @Override

@@ -45,6 +45,18 @@ class LostSettingsTest {
         assertThat(restoredWith(later).retention()).isEqualTo(Retention.of(Duration.ofDays(2)));
     }
 
+    /** The shorter age made the size limit spare every topic whose own retention lies between the two. */
+    @Test
+    void aLongerAgeComesBackWithoutTheSizeLimitIfThatWouldTakeSparedTopics() {
+        Table later = after(
+                BACKED_UP,
+                new Change.RaiseFormatLevel(FormatLevel.THIRD),
+                new Change.GateExpiry(),
+                new Change.PutRetention(new Retention(Duration.ofDays(1).toMillis(), SMALL.maxBytes())));
+
+        assertThat(restoredWith(later).retention()).isEqualTo(Retention.of(Duration.ofDays(2)));
+    }
+
     @Test
     void whatIsOlderThanTheBackupChangesNothing() {
         assertThat(restoredWith(SEEDED).tokens()).containsExactly(FIRST);

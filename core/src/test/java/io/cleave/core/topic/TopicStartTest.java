@@ -3,6 +3,8 @@ package io.cleave.core.topic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cleave.core.archive.Archive;
+import io.cleave.core.archive.Cleaned;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.ListWriter;
 import io.cleave.core.log.LogReader;
@@ -33,8 +35,14 @@ class TopicStartTest {
     private int reads;
     private long lostFrom;
     private long lostTo;
+    private long firstLeft;
 
     private final LogReader reader = new WholeEntries() {
+        @Override
+        public CompletableFuture<Long> firstLeft(long logId) {
+            return firstKept(logId).thenApply(first -> Math.max(first, firstLeft));
+        }
+
         @Override
         public CompletableFuture<byte[]> readEntry(long logId, long entry) {
             reads++;
@@ -141,6 +149,19 @@ class TopicStartTest {
                         .isEqualTo(next);
             }
         }
+    }
+
+    @Test
+    void aTopicThatWasOnceKeptPassesWhatARestoreListsAgainAndWhatWasGivenUp() {
+        append(0, 1000);
+        topic.keepWith(new Archive(Archive.LAPSED, 5, 0, Cleaned.NOTHING, null, List.of()));
+        lostTo = 256;
+
+        assertThat(topic.view().readWhatIsLeft(reader, 5, 1).join())
+                .extracting(StoredBatch::offset)
+                .containsExactly(256L);
+        firstLeft = lostTo;
+        assertThat(topic.view().start(reader).join()).isEqualTo(256);
     }
 
     @Test

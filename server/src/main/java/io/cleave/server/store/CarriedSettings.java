@@ -51,7 +51,12 @@ public final class CarriedSettings {
 
         /** A deletion can't be undone, so unless every node was heard, everything is kept until an operator decides. */
         public List<Change> changesTo(Table first) {
-            Retention safe = unheard(first).isEmpty() ? settings.retention() : Retention.LONGEST;
+            Retention safe = unheard(first).isEmpty()
+                    ? settings.retention()
+                    : new Retention(
+                            Retention.LONGEST.ageMs(),
+                            Retention.UNLIMITED,
+                            settings.retention().reclaimAfterMs());
             return new LostSettings(settings.version(), safe, missingFrom(first), settings.gated(), settings.families())
                     .changesAt(first.formatLevel());
         }

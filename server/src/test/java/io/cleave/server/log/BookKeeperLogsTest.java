@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cleave.core.log.Logs;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.ReclaimedEntryException;
+import io.cleave.core.log.SoundEntries;
 import io.cleave.core.table.Retention;
 import io.cleave.server.log.bookkeeper.BookKeeperLogs;
 import io.cleave.server.log.builtin.BookieLogsTest;
@@ -174,6 +175,25 @@ class BookKeeperLogsTest {
             assertThatThrownBy(() -> owner.readEntry(log.id, 0).join())
                     .hasCauseInstanceOf(ReclaimedEntryException.class);
             eventually().during(Duration.ofMillis(300)).until(() -> !isGivenUp(unsure));
+        }
+    }
+
+    @Test
+    void aLogWhoseOpenLedgerWasDeletedAfterARestoredBackupIsClosedOnAnOperatorsWord() throws Exception {
+        try (StockCluster cluster = new StockCluster(folder, 3)) {
+            WrittenLog log = write(cluster, cluster.newLogs()).save(1);
+            log.abandon();
+            cluster.outsider.deleteLedger(cluster.base.lastLedger(log).externalId());
+            cluster.base.chainsRestoredAt(cluster.members().beginEpoch().table().version());
+            Logs heir = cluster.newLogs();
+
+            assertThatThrownBy(() -> heir.close(log.id).join()).hasMessageContaining("'cleave node accept-loss 0'");
+            cluster.members().rejoin(0);
+            cluster.members().acceptLoss(0);
+
+            assertThat(heir.close(log.id).join()).isZero();
+            assertThatThrownBy(() -> heir.readEntry(log.id, 0).join()).hasCauseInstanceOf(LostEntryException.class);
+            assertThat(heir.soundEntries(log.id).join()).isEqualTo(new SoundEntries(0, 0));
         }
     }
 

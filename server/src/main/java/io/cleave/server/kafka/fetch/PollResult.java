@@ -356,7 +356,7 @@ final class PollResult {
 
     /** If its read has passed an ordinary topic's lost records, its reader is told of them instead, as if they had expired. */
     void tellOfLoss() {
-        if (hasRecords() && firstOffset > offset && !(view instanceof KeptView)) {
+        if (hasRecords() && firstOffset > offset && !(view instanceof KeptView kept && offset < kept.tailStart())) {
             records = null;
             start = firstOffset;
             error = Errors.OFFSET_OUT_OF_RANGE;

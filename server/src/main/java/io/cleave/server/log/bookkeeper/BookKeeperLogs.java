@@ -5,10 +5,12 @@ import io.cleave.core.log.DiskUsage;
 import io.cleave.core.log.ExpiryWish;
 import io.cleave.core.log.KnownStarts;
 import io.cleave.core.log.Logs;
+import io.cleave.core.log.SoundEntries;
 import io.cleave.core.protocol.ExpiryTrouble;
 import io.cleave.core.table.Table;
 import io.cleave.server.config.Config;
 import io.cleave.server.log.CoordinatorLogs;
+import io.cleave.server.log.builtin.LogDamage;
 import io.cleave.server.log.builtin.close.LogCloser;
 import io.cleave.server.log.builtin.wire.EntryIds;
 import io.cleave.server.log.builtin.wire.Envelope;
@@ -86,7 +88,7 @@ public final class BookKeeperLogs implements Logs, CoordinatorLogs {
                 chains, tables, handles, instance, Loop.on(readerThread), budget, budget.newAllocator());
         closer = new LogCloser(chains, tables, this::recover);
         starts = new LogStarts(chains, Scheduler.SYSTEM);
-        copyCounter = new CopyCounter(reading);
+        copyCounter = new CopyCounter(reading, chains::isRestored);
         everyChain = new WatchedChains(chains);
     }
 
@@ -185,6 +187,11 @@ public final class BookKeeperLogs implements Logs, CoordinatorLogs {
     }
 
     @Override
+    public CompletableFuture<SoundEntries> soundEntries(long logId) {
+        return new LogDamage(chains, tables, this).soundEntries(logId);
+    }
+
+    @Override
     public KnownStarts knownStarts() {
         return starts.known();
     }
@@ -262,8 +269,11 @@ public final class BookKeeperLogs implements Logs, CoordinatorLogs {
         unused = readerThread.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     }
 
-    private CompletableFuture<Ledger> recover(Ledger open) {
-        return reading.recover(open).thenApply(entries -> open.endingAt(open.first() + entries, place -> 0));
+    private CompletableFuture<Ledger> recover(long logId, Ledger open) {
+        return reading.recover(open)
+                .exceptionallyCompose(
+                        failure -> new ReclaimedLedgers(chains, tables, instance).entriesDespite(failure, logId, open))
+                .thenApply(entries -> open.endingAt(open.first() + entries, place -> 0));
     }
 
     /** Nobody but its writer knows how much of a live log an heir could do without. */

@@ -3,10 +3,7 @@ package io.cleave.server.log.bookkeeper;
 import com.google.common.base.Throwables;
 import io.cleave.core.Bugs;
 import io.cleave.core.log.Expired;
-import io.cleave.core.log.LostEntryException;
-import io.cleave.core.log.ReclaimedEntryException;
 import io.cleave.core.table.Incarnation;
-import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.bookkeeper.EntryCache.Key;
 import io.cleave.server.log.builtin.wire.LogResources;
@@ -60,9 +57,9 @@ final class ChainReader {
     }
 
     private final ChainStore chains;
-    private final Supplier<Table> tables;
+
     private final ReadHandles handles;
-    private final InstanceCheck instance;
+    private final ReclaimedLedgers reclaimed;
     private final Loop loop;
     private final ByteBufAllocator allocator;
     private final int maxInFlight;
@@ -82,8 +79,7 @@ final class ChainReader {
             Loop loop,
             LogResources budget,
             ByteBufAllocator allocator) {
-        this.instance = instance;
-        this.tables = tables;
+        reclaimed = new ReclaimedLedgers(chains, tables, instance);
         this.chains = chains;
         this.handles = handles;
         this.loop = loop;
@@ -214,12 +210,10 @@ final class ChainReader {
         return key.entry() < chains.remembered(key.logId()).firstKept();
     }
 
-    /** BookKeeper's metadata wasn't restored, and lists a ledger wherever its copies are. But it must be the right BookKeeper. */
     private boolean wasReclaimed(Key key, Throwable failure) {
-        return LedgerClient.isNoSuchLedger(failure)
-                && instance.hasPassed()
-                && holderOf(key)
-                        .filter(ledger -> !ledger.isOpen() && chains.isRestored(ledger.id()))
+        return reclaimed.isBeyondTheEnd(key.logId(), key.entry())
+                || holderOf(key)
+                        .filter(ledger -> !ledger.isOpen() && reclaimed.explains(failure, ledger))
                         .isPresent();
     }
 
@@ -231,17 +225,7 @@ final class ChainReader {
 
     private Exception reason(Key key, Throwable failure) {
         if (wasReclaimed(key, failure)) {
-            // No node held it, so the operator's word for any of them counts.
-            return tables.get().members().stream().allMatch(member -> chains.isOfEarlierEpoch(member.lossAcceptedAt()))
-                    ? new ReclaimedEntryException(
-                            key.logId(),
-                            key.entry(),
-                            tables.get().members().stream()
-                                    .filter(Member::live)
-                                    .map(Member::id)
-                                    .limit(1)
-                                    .toList())
-                    : new LostEntryException(key.logId(), key.entry());
+            return reclaimed.failureAt(key.logId(), key.entry());
         }
         return hasExpired(key)
                 ? new Expired(key.logId(), key.entry())

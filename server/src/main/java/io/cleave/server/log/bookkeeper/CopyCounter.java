@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.net.BookieId;
@@ -27,13 +28,16 @@ final class CopyCounter {
     private static final long TIMEOUT_MILLIS = 700;
 
     private final LedgerClient client;
+    private final LongPredicate isRestored;
 
     /** A closed ledger's bookies change only when one is lost, so these are read again only then. */
     private final Map<Long, LedgerMetadata> closed = new ConcurrentHashMap<>();
 
     private CompletableFuture<CopyReport> counting = CompletableFuture.failedFuture(new IllegalStateException());
 
-    CopyCounter(LedgerClient client) {
+    /** @param isRestored by a ledger's id. Such a one lacks no copies if BookKeeper has deleted it, since it has expired */
+    CopyCounter(LedgerClient client, LongPredicate isRestored) {
+        this.isRestored = isRestored;
         this.client = client;
     }
 
@@ -102,7 +106,7 @@ final class CopyCounter {
                 .thenApply(found -> {
                     found.filter(LedgerMetadata::isClosed).ifPresent(metadata -> closed.put(ledger.id(), metadata));
                     return found.map(metadata -> fewestCopies(metadata, running))
-                            .orElse(0);
+                            .orElse(!ledger.isOpen() && isRestored.test(ledger.id()) ? Ledger.COPIES : 0);
                 });
     }
 

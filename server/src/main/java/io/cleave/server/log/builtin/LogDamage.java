@@ -15,8 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Tells from a log's chain which of its entries a restore or an accepted loss may have cost. */
-record LogDamage(ChainStore chains, Supplier<Table> tables, LogReader logs) {
-    CompletableFuture<SoundEntries> soundEntries(long logId) {
+public record LogDamage(ChainStore chains, Supplier<Table> tables, LogReader logs) {
+    public CompletableFuture<SoundEntries> soundEntries(long logId) {
         return chains.read(logId).thenCompose(chain -> {
             Table table = tables.get();
             if (chain.openLedgers().stream()

@@ -1,6 +1,7 @@
 package io.cleave.server.log.chain;
 
 import io.cleave.core.ring.Address;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
@@ -204,12 +205,14 @@ public record Ledger(
         return copies.stream().anyMatch(copy -> copy.isGivenUp(table));
     }
 
-    /** Whether it has ended, and the node is drained and had it only on a disk that was given up. Nothing waits for that node. */
+    /** Whether it has ended, and the node is drained and had it only on a disk that was given up. Nothing waits for that node.
+     * From level 6 on its drain does wait, since repair can end that, and a restored chain may not know what the new disk holds. */
     public boolean doesWithout(int node, Table table) {
         Member member = table.member(node);
         return !isOpen()
                 && member != null
                 && member.draining()
+                && (!member.live() || table.formatLevel() < FormatLevel.SIXTH)
                 && copyOn(node).filter(copy -> copy.isGivenUp(table)).isPresent();
     }
 

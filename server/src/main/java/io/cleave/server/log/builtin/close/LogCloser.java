@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 public final class LogCloser {
     /** Fences an open ledger, and gives it back with its end. */
     public interface Recovery {
-        CompletableFuture<Ledger> recover(Ledger open);
+        CompletableFuture<Ledger> recover(long logId, Ledger open);
     }
 
     private final ChainStore chains;
@@ -36,7 +36,7 @@ public final class LogCloser {
 
     /** For the built-in engine's ledgers. */
     public LogCloser(ChainStore chains, Supplier<Table> tables, Bookies bookies) {
-        this(chains, tables, open -> MovedLedger.recover(bookies, open, chains.isRestored(open.id())));
+        this(chains, tables, (logId, open) -> MovedLedger.recover(bookies, open, chains.isRestored(open.id())));
     }
 
     public CompletableFuture<Long> close(long logId) {
@@ -50,8 +50,8 @@ public final class LogCloser {
 
     private CompletableFuture<Long> begin(long logId) {
         return chains.update(logId, chain -> checkNotMissing(logId, chain).closing())
-                .thenCompose(
-                        chain -> recover(chain.openLedgers()).thenCombine(chains.lastWriteOf(logId), LogCloser::dated))
+                .thenCompose(chain ->
+                        recover(logId, chain.openLedgers()).thenCombine(chains.lastWriteOf(logId), LogCloser::dated))
                 .thenCompose(recovered ->
                         chains.update(logId, chain -> checkNotEmptied(logId, chain, chain.closed(recovered))))
                 .thenApply(Chain::end);
@@ -105,10 +105,11 @@ public final class LogCloser {
      * If the writer was in mid-roll, the new ledger is taken to start where the old one turns out to end. The writer
      * switched at or before that entry, and those in between are the same in both.
      */
-    private CompletableFuture<List<Ledger>> recover(List<Ledger> open) {
+    private CompletableFuture<List<Ledger>> recover(long logId, List<Ledger> open) {
         CompletableFuture<List<Ledger>> recovered = CompletableFuture.completedFuture(List.of());
         for (Ledger ledger : open) {
             recovered = recovered.thenCompose(before -> recovery.recover(
+                            logId,
                             before.isEmpty()
                                     ? ledger
                                     : ledger.startingAt(
