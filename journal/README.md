@@ -58,7 +58,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [librdkafka and kafka-python stopped for good in a tier of gateways, although one was up](bugs/gateway-tier-strands-clients.md) | partly fixed |
 | [Above 250,000 listed topics, Sarama and aiokafka can't start](bugs/many-topics-lock-clients-out.md) | open |
 | [A move reordered the records of a librdkafka producer with default settings](bugs/plain-producers-reorder-in-moves.md) | partly fixed |
-| [After a restore, one replaced disk kept ordinary topics from being read from their start](bugs/replaced-disk-blocks-restored-readers.md) | open |
+| [Batches between two lost stretches of a log are lost too, if nothing shows their topic's life](bugs/batches-of-no-known-life.md) | partly fixed |
 | [A machine that is slow but still heard keeps its partitions](bugs/slow-machine-keeps-its-partitions.md) | open |
 | [Sarama skipped records after a rejoin in its group's first seconds, or with a shared client](bugs/sarama-skips-after-early-rejoin.md) | partly fixed |
 | [In a tier of gateways, lists of groups hang or have each group twice](bugs/tier-breaks-group-lists.md) | partly fixed |
@@ -561,6 +561,12 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A carrier that moved while its heir was reading could leave a batch out of its member](bugs/heir-delivers-past-dropped-batch.md) | fixed |
 | [An exception in a task or a callback leaves work undone in silence](bugs/kb16-swallowed-exceptions.md) | fixed |
 | [After an accepted loss, a node that had a lost ledger couldn't be drained](bugs/drain-never-ends-after-loss.md) | fixed |
+| [After a restore, a topic that was once kept couldn't be read from its start](bugs/restore-blocks-lapsed-readers.md) | fixed |
+| [After a restore under a size limit, the status kept failing](bugs/restore-leaves-status-failing.md) | fixed |
+| [On BookKeeper, nothing was served after the restore of an old backup](bugs/old-backup-strands-bookkeeper.md) | fixed |
+| [A restore brought a long-lived topic under the size limit](bugs/restore-exposes-long-lived-topic.md) | fixed |
+| [After a restore, one replaced disk kept ordinary topics from being read from their start](bugs/replaced-disk-blocks-restored-readers.md) | fixed |
+| [A compacted topic's lost catalogue took blocks that had sound copies](bugs/lost-catalogue-takes-whole-blocks.md) | fixed |
 | [The steps for a migration and a second site still lost or skipped records](bugs/mirror-steps-miss-cases.md) | fixed |
 | [A new feed filled slow links with repeated offers](bugs/new-feed-jams-limited-links.md) | fixed |
 | [Cleave's client held other topics' appends behind a waiting carrier](bugs/own-client-waits-behind-carrier.md) | fixed |

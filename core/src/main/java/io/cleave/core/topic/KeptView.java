@@ -5,7 +5,6 @@ import io.cleave.core.archive.Archive;
 import io.cleave.core.archive.ArchiveReader;
 import io.cleave.core.archive.ArchiveRecords;
 import io.cleave.core.archive.Extent;
-import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.LogReader;
 import java.io.IOException;
@@ -84,7 +83,7 @@ public final class KeptView implements TopicView {
     @Override
     public CompletableFuture<Long> start(LogReader logs) {
         return archive.hasLapsed()
-                ? tailStartUnder(logs, logs::firstKept)
+                ? tail.startOfWhatIsLeft(logs, tailStart())
                         .thenApply(start -> start > tailStart() ? start : deletedBefore())
                 : CompletableFuture.completedFuture(deletedBefore());
     }
@@ -102,6 +101,14 @@ public final class KeptView implements TopicView {
         return keepingItsPlace(reader.blocksFrom(List.of(root), offset, maxBytes)
                 .thenCompose(blocks -> Futures.allJoined(blocks, block -> reader.batchesOf(block, offset)))
                 .thenApply(batches -> firstThatFit(batches, maxBytes)));
+    }
+
+    /** No rewrite writes off what a lapsed topic's tail has lost. */
+    @Override
+    public CompletableFuture<List<StoredBatch>> readWhatIsLeft(LogReader logs, long offset, int maxBytes) {
+        return archive.hasLapsed() && offset >= tailStart()
+                ? tail.readWhatIsLeft(logs, offset, maxBytes)
+                : read(logs, offset, maxBytes);
     }
 
     @Override
@@ -151,22 +158,7 @@ public final class KeptView implements TopicView {
 
     /** For an offset of the tail that can't be read: where the batch ends, or the node of the index, that is lost. */
     public CompletableFuture<Long> endOfLoss(LogReader logs, long offset, Predicate<Throwable> isLoss) {
-        return endOfLoss(logs, Pointer.readAll(new ByteReader(tail.edge())), end(), offset, isLoss);
-    }
-
-    private CompletableFuture<Long> endOfLoss(
-            LogReader logs, List<Pointer> pointers, long end, long offset, Predicate<Throwable> isLoss) {
-        Pointer last = pointers.get(pointers.size() - 1);
-        if (last.offset() > offset) {
-            return endOfLoss(logs, pointers.subList(0, pointers.size() - 1), last.offset(), offset, isLoss);
-        }
-        return last.level() == 0
-                ? CompletableFuture.completedFuture(end)
-                : tail.childrenOf(logs, last, end)
-                        .thenCompose(children -> endOfLoss(logs, children, end, offset, isLoss))
-                        .exceptionallyCompose(failure -> isLoss.test(failure)
-                                ? CompletableFuture.completedFuture(end)
-                                : CompletableFuture.failedFuture(failure));
+        return tail.endOfLoss(logs, offset, isLoss);
     }
 
     private CompletableFuture<Optional<StoredBatch>> firstOfTail(LogReader logs, long timestamp) {

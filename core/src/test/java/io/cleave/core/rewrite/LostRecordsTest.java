@@ -8,6 +8,7 @@ import io.cleave.core.archive.Extent;
 import io.cleave.core.archive.Gaps;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.ReclaimedEntryException;
@@ -148,6 +149,30 @@ class LostRecordsTest {
         lone.search();
 
         assertThat(lone.remainsOf(lone.topic.hash(), 77).join().indexed()).isEmpty();
+    }
+
+    @Test
+    void aSearchTakesTheBatchesThatFollowAnyToWhichALaterCopyLeads() {
+        lone.writeWhole();
+        lose(31);
+        lone.search();
+
+        lone.rewrite(0, null);
+
+        assertThat(lone.writtenOff).containsExactly(31L);
+    }
+
+    @Test
+    void aSearchFindsBatchesToWhichOnlyALostNodeLed() {
+        lone.writeWhole();
+        lose(15);
+        lone.search();
+
+        lone.rewrite(0, null);
+
+        assertThat(lone.writtenOff).allMatch(offset -> offset <= 15);
+        KnownBug.stillShows(
+                "batches-of-no-known-life", () -> assertThat(lone.writtenOff).containsExactly(15L));
     }
 
     @Test

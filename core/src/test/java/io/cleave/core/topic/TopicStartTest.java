@@ -3,6 +3,8 @@ package io.cleave.core.topic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cleave.core.archive.Archive;
+import io.cleave.core.archive.Cleaned;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.ListWriter;
 import io.cleave.core.log.LogReader;
@@ -33,8 +35,14 @@ class TopicStartTest {
     private int reads;
     private long lostFrom;
     private long lostTo;
+    private long firstLeft;
 
     private final LogReader reader = new WholeEntries() {
+        @Override
+        public CompletableFuture<Long> firstLeft(long logId) {
+            return firstKept(logId).thenApply(first -> Math.max(first, firstLeft));
+        }
+
         @Override
         public CompletableFuture<byte[]> readEntry(long logId, long entry) {
             reads++;
@@ -119,6 +127,53 @@ class TopicStartTest {
     }
 
     @Test
+    void readersAndSearchesByTimeGoOnAfterRecordsThatWereGivenUp() {
+        append(1, 5);
+        append(0, 995);
+        // Whole nodes, since no search finds their batches here.
+        for (int[] lost : new int[][] {{256, 512}, {16, 32}, {300, 303}, {992, 1000}}) {
+            lostFrom = batches.get(lost[0]).entry();
+            lostTo = lostFrom + lost[1] - lost[0];
+            for (int offset = 0; offset < 1000; offset++) {
+                long next = offset >= lost[0] ? Math.max(offset, lost[1]) : offset;
+                assertThat(topic.view().readWhatIsLeft(reader, offset, 1).join().stream()
+                                .map(StoredBatch::offset)
+                                .findFirst()
+                                .orElse(1000L))
+                        .isEqualTo(next);
+                assertThat(topic.view()
+                                .firstAtOrAfter(reader, offset + 1)
+                                .join()
+                                .map(StoredBatch::offset)
+                                .orElse(1000L))
+                        .isEqualTo(next);
+            }
+        }
+    }
+
+    @Test
+    void aTopicThatWasOnceKeptPassesWhatARestoreListsAgainAndWhatWasGivenUp() {
+        append(0, 1000);
+        topic.keepWith(new Archive(Archive.LAPSED, 5, 0, Cleaned.NOTHING, null, List.of()));
+        lostTo = 256;
+
+        assertThat(topic.view().readWhatIsLeft(reader, 5, 1).join())
+                .extracting(StoredBatch::offset)
+                .containsExactly(256L);
+        firstLeft = lostTo;
+        assertThat(topic.view().start(reader).join()).isEqualTo(256);
+    }
+
+    @Test
+    void aLostNodeWithNothingLeftBelowItHidesNoStart() {
+        append(1, 5);
+        append(0, 995);
+        lostTo = 300;
+
+        assertThat(topic.view().start(reader).join()).isZero();
+    }
+
+    @Test
     void findingTheStartTakesAReadForEachLevelAndNoneIfNothingHasExpired() {
         append(0, 5000);
         assertThat(topic.view().start(reader).join()).isZero();
@@ -146,7 +201,15 @@ class TopicStartTest {
         for (int i = 0; i < count; i++) {
             batches.add(new RecordPosition(logId, log.entriesCut(), 0));
             topic.store(
-                    new Append(topic.name(), topic.hash(), Append.NO_PRODUCER, 0, 0, 1, 1, ByteBuffer.allocate(8)),
+                    new Append(
+                            topic.name(),
+                            topic.hash(),
+                            Append.NO_PRODUCER,
+                            0,
+                            0,
+                            1,
+                            batches.size(),
+                            ByteBuffer.allocate(8)),
                     log,
                     0);
             log.flushEntry();

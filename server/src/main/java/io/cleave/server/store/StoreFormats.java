@@ -38,6 +38,9 @@ public final class StoreFormats {
                                     .setBelow(replay.fromEntry())
                                     .build())
                             .toList())
+                    .addAllFirstLedgerIds(mark.replays().stream()
+                            .map(BackupMark.Replayed::firstLedgerId)
+                            .toList())
                     .addAllLastLedgerIds(mark.replays().stream()
                             .map(BackupMark.Replayed::lastLedgerId)
                             .toList())
@@ -49,6 +52,7 @@ public final class StoreFormats {
                             .mapToObj(i -> new BackupMark.Replayed(
                                     proto.getReplays(i).getLogId(),
                                     proto.getReplays(i).getBelow(),
+                                    i < proto.getFirstLedgerIdsCount() ? proto.getFirstLedgerIds(i) : 0,
                                     i < proto.getLastLedgerIdsCount() ? proto.getLastLedgerIds(i) : 0))
                             .toList()));
 

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.SoundEntries;
 import io.cleave.server.log.builtin.BookieLogs;
+import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.retention.CopyReport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,6 +54,62 @@ class GivenUpDisksTest {
             cluster.members.retire(1).acceptLoss(1);
             assertThatThrownBy(() -> cluster.newLogs().readEntry(log.id, 1).join())
                     .hasCauseInstanceOf(LostEntryException.class);
+        }
+    }
+
+    @Test
+    void whatIsLeftOfALedgerGetsThreeCopiesSoThatItsLastHolderCanBeDrained(@TempDir Path folder) throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            cluster.members.atNewestLevel();
+            WrittenLog log = cluster.write(0).save(ENTRIES);
+            log.abandon();
+            cluster.newLogs().close(log.id).join();
+            List<Long> left = List.of(0L, 1L, 5L, 7L);
+            giveUpAllDisks(cluster);
+            left.forEach(entry -> cluster.storeCopy(2, log, entry));
+            cluster.addNodes(1);
+            cluster.members.drain(2).acceptLoss(2);
+
+            cluster.repairing(0);
+
+            LogCluster.eventually()
+                    .untilAsserted(() -> assertThat(cluster.copyProblems(log)).isEmpty());
+            cluster.stop(2);
+            cluster.members.retire(2);
+            BookieLogs logs = cluster.newLogs();
+            for (long entry = 0; entry < ENTRIES; entry++) {
+                CompletableFuture<byte[]> read = logs.readEntry(log.id, entry);
+                if (left.contains(entry)) {
+                    assertThat(read.join()).isEqualTo(log.entry(entry));
+                } else {
+                    assertThatThrownBy(read::join).hasCauseInstanceOf(LostEntryException.class);
+                }
+            }
+            assertThat(logs.soundEntries(log.id).join()).isEqualTo(new SoundEntries(ENTRIES, ENTRIES));
+
+            Ledger repaired = cluster.lastLedger(log);
+            cluster.restartEmpty(1);
+            assertThat(cluster.copyProblems(log)).isNotEmpty();
+            LogCluster.eventually()
+                    .untilAsserted(() -> assertThat(cluster.copyProblems(log)).isEmpty());
+            assertThat(cluster.newBookies().read(1, repaired.id(), 7).join().has())
+                    .isTrue();
+        }
+    }
+
+    /** Repair made such a copy again while its node was away, and the chain forgot it. */
+    @Test
+    void aSurplusCopyOutlivesTheDisksThatTheChainLists(@TempDir Path folder) throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = cluster.write(0).save(1);
+            log.abandon();
+            cluster.newLogs().close(log.id).join();
+            cluster.addNodes(1);
+            cluster.storeCopy(3, log, 0);
+
+            giveUpAllDisks(cluster);
+
+            log.checkReadable(cluster.newLogs(), 1);
         }
     }
 

@@ -12,7 +12,6 @@ import io.cleave.server.log.builtin.BookieLogs;
 import io.cleave.server.store.StoreSession;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -61,6 +60,17 @@ class GivenUpWriterTest {
         eventually().during(Duration.ofSeconds(1)).until(() -> log.durable == ENTRIES);
     }
 
+    @Test
+    void aWriterThatWasWronglyDeclaredStoppedAcknowledgesNothingMore() throws Exception {
+        cluster.restart(2);
+
+        log.save(1);
+
+        KnownBug.stillShows(
+                "cut-off-nodes-outlive-their-epoch",
+                () -> assertThat(log.durable).isEqualTo(ENTRIES));
+    }
+
     /** So an operator must declare such nodes stopped. */
     @Test
     void whileTwoOfItsBookiesAreCutOffWithItItGoesOnAndReportsThatWhenItIsBack(@TempDir Path folder) throws Exception {
@@ -105,9 +115,7 @@ class GivenUpWriterTest {
         witnesses.writerNotes(log.save(1));
         witnesses.clockIsSetForward(Duration.ofMinutes(10));
 
-        List<String> reports = witnesses.writerReports(tableOfANewEpoch());
-        KnownBug.stillShows(
-                "cut-off-nodes-outlive-their-epoch", () -> assertThat(reports).hasSize(1));
+        assertThat(witnesses.writerReports(tableOfANewEpoch())).hasSize(1);
     }
 
     private Table tableOfANewEpoch() {

@@ -13,11 +13,13 @@ import io.cleave.server.log.builtin.BookieLogs;
 import io.cleave.server.log.builtin.bookie.BookieHost;
 import io.cleave.server.log.builtin.wire.AddLinks;
 import io.cleave.server.log.builtin.wire.Bookies;
+import io.cleave.server.log.builtin.wire.Envelope;
 import io.cleave.server.log.builtin.wire.LogResources;
 import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.chain.PausedChains;
+import io.cleave.server.log.retention.CopyReport;
 import io.cleave.server.log.time.Scheduler;
 import io.cleave.server.net.Sockets;
 import io.cleave.server.store.Backup;
@@ -249,6 +251,20 @@ public final class LogCluster implements AutoCloseable {
     public Ledger lastLedger(WrittenLog log) {
         List<Ledger> ledgers = chain(log).ledgers();
         return ledgers.get(ledgers.size() - 1);
+    }
+
+    /** What the status would say of the log's copies. */
+    public List<String> copyProblems(WrittenLog log) {
+        return CopyReport.of(chain(log).ledgers(), members.table()).problems();
+    }
+
+    /** As repair does. */
+    public void storeCopy(int node, WrittenLog log, long entry) {
+        long ledger = chain(log).holding(entry).get(0).id();
+        Bookies bookies = newBookies();
+        eventually()
+                .until(() -> bookies.restore(node, ledger, entry, Envelope.Watermarks.NONE, log.entry(entry), false)
+                        .join());
     }
 
     public void stop(int node) throws IOException {

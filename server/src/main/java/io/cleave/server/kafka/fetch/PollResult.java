@@ -4,10 +4,12 @@ import io.cleave.core.load.Delivery;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.topic.Abort;
 import io.cleave.core.topic.BatchPlace;
+import io.cleave.core.topic.KeptView;
 import io.cleave.core.topic.StoredBatch;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.TopicView;
 import io.cleave.server.kafka.common.Batches;
+import io.cleave.server.kafka.common.KafkaBatchFormat;
 import io.cleave.server.kafka.common.Refusal;
 import io.cleave.server.kafka.wire.OffHeapRecords;
 import java.nio.ByteBuffer;
@@ -41,6 +43,7 @@ final class PollResult {
     private @Nullable OffHeapRecords records;
     private long recordCount;
     private int batches;
+    private long firstOffset;
     private long nextOffset;
     private boolean adopted;
     private boolean tooLarge;
@@ -240,7 +243,10 @@ final class PollResult {
      */
     private CompletableFuture<List<StoredBatch>> copyFrom(long from, LogReader logs, int bytes) {
         long end = end();
-        return Objects.requireNonNull(view).read(logs, from, bytes).thenCompose(read -> {
+        return Objects.requireNonNull(view).readWhatIsLeft(logs, from, bytes).thenCompose(read -> {
+            if (read.isEmpty() && from < end) {
+                return CompletableFuture.completedFuture(List.of(new KafkaBatchFormat().empty(end - 1)));
+            }
             List<StoredBatch> useful = read.stream()
                     .filter(batch -> batch.end() >= end || !Batches.hasNoRecords(ByteBuffer.wrap(batch.batch())))
                     .toList();
@@ -253,6 +259,7 @@ final class PollResult {
     void keep(long first, int count, ByteBuffer batch, FetchedBytes memory, long expectedBytes) {
         if (records == null) {
             records = new OffHeapRecords();
+            firstOffset = Batches.hasNoRecords(batch) ? first + count : first;
         }
         if (Batches.isTransactional(batch)) {
             transactionalTo = first + count;
@@ -286,6 +293,7 @@ final class PollResult {
         records = earlier.records;
         recordCount = earlier.recordCount;
         batches = earlier.batches;
+        firstOffset = earlier.firstOffset;
         nextOffset = earlier.nextOffset;
         transactionalTo = earlier.transactionalTo;
         // Only the view that the records were read through is sure to know them.
@@ -343,6 +351,15 @@ final class PollResult {
         if (view != null && start == UNKNOWN) {
             long found = lowWatermarks.of(cursor.hash(), view);
             start = hasRecords() ? Math.min(found, cursor.offset()) : found;
+        }
+    }
+
+    /** If its read has passed an ordinary topic's lost records, its reader is told of them instead, as if they had expired. */
+    void tellOfLoss() {
+        if (hasRecords() && firstOffset > offset && !(view instanceof KeptView kept && offset < kept.tailStart())) {
+            records = null;
+            start = firstOffset;
+            error = Errors.OFFSET_OUT_OF_RANGE;
         }
     }
 

@@ -65,6 +65,7 @@ final class RecordReader {
     private final int maxBytes;
     private final long startedAtNanos;
     private final List<PollResult> expired = new ArrayList<>();
+    private final List<Taker> atALoss = new ArrayList<>();
 
     private volatile long awaitedFromNanos;
     private long locatedAtNanos;
@@ -146,7 +147,10 @@ final class RecordReader {
             boolean isThin = turn.getKey() == Turn.STARVED || (turn.getKey() == Turn.URGENT && urgentIsThin);
             int part = isThin ? Shares.FEW_TOPICS : 2;
             all = all.thenCompose(before -> takeTurn(
-                    turn.getKey(), turn.getValue(), leavesRoom ? keptBytes + (maxBytes - keptBytes) / part : maxBytes));
+                            turn.getKey(),
+                            turn.getValue(),
+                            leavesRoom ? keptBytes + (maxBytes - keptBytes) / part : maxBytes))
+                    .thenCompose(taken -> readPastLosses());
         }
         return all.thenCompose(read -> findAborts(backlogs))
                 .thenCompose(read -> after(
@@ -169,6 +173,16 @@ final class RecordReader {
             }
         }
         return longest;
+    }
+
+    /** One batch takes each of these readers past the records that were given up. */
+    private CompletableFuture<Void> readPastLosses() {
+        if (atALoss.isEmpty()) {
+            return DONE;
+        }
+        List<Taker> takers = List.copyOf(atALoss);
+        atALoss.clear();
+        return after(allOf(takers.stream().map(Taker::passLoss).toList()), () -> DONE);
     }
 
     private CompletableFuture<Void> findAborts(List<PollResult> topics) {
@@ -288,12 +302,20 @@ final class RecordReader {
         private final PollResult topic;
         private long expectedBytes;
         private boolean closed;
+        private boolean isPassingLoss;
 
         Taker(PollResult topic) {
             this.topic = topic;
         }
 
+        CompletableFuture<Boolean> passLoss() {
+            isPassingLoss = true;
+            closed = false;
+            return copy(1);
+        }
+
         CompletableFuture<Boolean> copy(int bytes) {
+
             return topic.copy(logs, bytes)
                     .thenApply(batches -> {
                         for (StoredBatch stored : batches) {
@@ -332,7 +354,11 @@ final class RecordReader {
                         // After a restore it may have expired, which the topic's start shows.
                         expired.add(topic);
                     }
-                    topic.unreadable();
+                    if (LostEntryException.caused(cause) && !topic.hasRecords() && !isPassingLoss) {
+                        atALoss.add(this);
+                    } else {
+                        topic.unreadable();
+                    }
                     full |= isLate() && ++lateFailures >= LATE_FAILURES;
                 }
                 return !full;

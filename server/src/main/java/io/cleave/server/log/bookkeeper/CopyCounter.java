@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.net.BookieId;
@@ -27,13 +28,16 @@ final class CopyCounter {
     private static final long TIMEOUT_MILLIS = 700;
 
     private final LedgerClient client;
+    private final LongPredicate isRestored;
 
     /** A closed ledger's bookies change only when one is lost, so these are read again only then. */
     private final Map<Long, LedgerMetadata> closed = new ConcurrentHashMap<>();
 
     private CompletableFuture<CopyReport> counting = CompletableFuture.failedFuture(new IllegalStateException());
 
-    CopyCounter(LedgerClient client) {
+    /** @param isRestored by a ledger's id. Such a one lacks no copies if BookKeeper has deleted it, since it has expired */
+    CopyCounter(LedgerClient client, LongPredicate isRestored) {
+        this.isRestored = isRestored;
         this.client = client;
     }
 
@@ -84,7 +88,8 @@ final class CopyCounter {
                             + " BookKeeper's auto-recovery restores them, if it runs and has a bookie to spare")
                     .formatted(shortLedgers, ledgers.size(), fewest));
         }
-        return new CopyReport(ledgers.size(), shortLedgers, shortEntries, fewest, 0, List.of(), draining, problems, 0);
+        return new CopyReport(
+                ledgers.size(), shortLedgers, shortEntries, fewest, 0, List.of(), draining, problems, 0, List.of());
     }
 
     private CompletableFuture<Integer> copiesOf(Ledger ledger, Set<BookieId> running) {
@@ -101,7 +106,7 @@ final class CopyCounter {
                 .thenApply(found -> {
                     found.filter(LedgerMetadata::isClosed).ifPresent(metadata -> closed.put(ledger.id(), metadata));
                     return found.map(metadata -> fewestCopies(metadata, running))
-                            .orElse(0);
+                            .orElse(!ledger.isOpen() && isRestored.test(ledger.id()) ? Ledger.COPIES : 0);
                 });
     }
 
@@ -117,7 +122,7 @@ final class CopyCounter {
         String problem = ("no BookKeeper cluster answers at %s, so copies can't be counted."
                         + " Until one does, no ledger is begun, closed or moved off a failed bookie")
                 .formatted(client.uri());
-        return new CopyReport(ledgers, 0, 0, 0, 0, List.of(), draining, List.of(problem), 0);
+        return new CopyReport(ledgers, 0, 0, 0, 0, List.of(), draining, List.of(problem), 0, List.of());
     }
 
     private static void onNewThread(Runnable task) {

@@ -10,6 +10,7 @@ import io.cleave.core.archive.Extent;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.Logs;
+import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.node.warmup.MemoryLogs;
@@ -32,6 +33,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
@@ -331,5 +333,58 @@ class RecordReaderTest implements Clock, Logs.Listener {
         assertThat(bytesOf(alone)).isEqualTo(Batches.RECORDS);
         assertThat(bytesOf(followed)).isEqualTo(recordBytes);
         assertThat(followed.nextOffset()).isEqualTo(2);
+    }
+
+    @Test
+    void aReaderOfAnOrdinaryTopicPassesOnlyRecordsThatAnOperatorHasGivenUp() {
+        Topic topic = Topic.created("t");
+        for (int offset = 0; offset < 3; offset++) {
+            ByteBuffer batch = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1]))
+                    .buffer();
+            topic.store(new Append("t", topic.hash(), Append.NO_PRODUCER, 0, 0, 1, 0, batch), log, 0);
+            log.flushEntry();
+        }
+
+        PollResult past = readWithout(2, new LostEntryException(1, 0), topic);
+        PollResult atTheEnd = readWithout(3, new LostEntryException(1, 0), topic);
+
+        assertThat(List.of(past, atTheEnd)).allMatch(each -> each.error() == Errors.NONE && each.nextOffset() == 3);
+        assertThat(bytesOf(past)).isGreaterThan(Batches.RECORDS);
+        assertThat(bytesOf(atTheEnd)).isEqualTo(Batches.RECORDS);
+        for (PollResult each : List.of(past, atTheEnd)) {
+            each.tellOfLoss();
+            assertThat(each.error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+        }
+        assertThat(List.of(past, atTheEnd))
+                .extracting(each -> each.describe((short) 12).logStartOffset())
+                .containsExactly(2L, 3L);
+        assertThat(readWithout(2, new IllegalStateException("a node is away"), topic)
+                        .error())
+                .isEqualTo(Errors.KAFKA_STORAGE_ERROR);
+    }
+
+    private PollResult readWithout(int firstEntries, RuntimeException failure, Topic topic) {
+        LogReader lacking = new LogReader() {
+            @Override
+            public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
+                return readEntry(logId, entry).thenCompose(whole -> logs.readRecord(logId, entry, position));
+            }
+
+            @Override
+            public CompletableFuture<byte[]> readEntry(long logId, long entry) {
+                return entry < firstEntries ? CompletableFuture.failedFuture(failure) : logs.readEntry(logId, entry);
+            }
+
+            @Override
+            public CompletableFuture<Long> firstKept(long logId) {
+                return logs.firstKept(logId);
+            }
+        };
+        SessionCursor cursor = new SessionCursor(session, PartitionRef.named("t"));
+        cursor.moveTo(0, 1 << 20);
+        PollResult result = new PollResult(cursor, topic.view());
+        assertThat(new RecordReader(lacking, this, Runnable::run, memory, 1 << 20).read(List.of(result)))
+                .isCompleted();
+        return result;
     }
 }
