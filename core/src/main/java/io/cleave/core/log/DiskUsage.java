@@ -14,6 +14,7 @@ public record DiskUsage(long totalBytes, long freeBytes, long recordBytes, Level
     private static final long USUAL_MIN_RESERVE_BYTES = 1L << 30;
     private static final long MAX_RESERVE_BYTES = 32L << 30;
     private static final double RESERVED_SHARE = 0.05;
+    private static final double WARNING_SHARE = 0.15;
 
     public enum Level {
         OK,
@@ -31,6 +32,12 @@ public record DiskUsage(long totalBytes, long freeBytes, long recordBytes, Level
     public static long reserveOf(long totalBytes, long usableBytes) {
         long least = Math.max(2 * MIN_FREE_BYTES, Math.min(USUAL_MIN_RESERVE_BYTES, totalBytes / 4));
         return Math.max(least, Math.min(MAX_RESERVE_BYTES, (long) (RESERVED_SHARE * usableBytes)));
+    }
+
+    /** How much more it takes before it is {@link Level#LOW}. */
+    public long spareBytes() {
+        long reserve = reserveBytes();
+        return freeBytes - reserve - Math.max(reserve, (long) (WARNING_SHARE * (recordBytes + freeBytes)));
     }
 
     public long reserveBytes() {

@@ -121,12 +121,35 @@ public final class DiskEvener {
                 giverFor(taker.node().id(), givers).ifPresent(giver -> {
                     givers.remove(giver);
                     pairs.put(taker.node().id(), giver.node().id());
-                    network.send(
-                            giver.node().info().peer(),
-                            new Control.Shed(taker.node().id(), -taker.excessBytes(), taker.roomBytes()));
+                    order(giver, taker, -taker.excessBytes(), taker.roomBytes());
                 });
             }
         }
+        relieve(givers, disks, new HashSet<>(pairs.keySet()));
+    }
+
+    /**
+     * Disks that are about even may still differ in whether they are nearly full. The taker gets only half of what would make it
+     * so, or the copies would come straight back.
+     */
+    private void relieve(List<Disk> givers, List<Disk> disks, Set<Integer> taking) {
+        for (Disk giver : givers.stream().filter(DiskEvener::isPressed).toList()) {
+            disks.stream()
+                    .filter(taker -> !isPressed(taker)
+                            && taker.usage().spareBytes() > 1
+                            && !taking.contains(taker.node().id())
+                            && !spentAt.containsKey(
+                                    new Pair(giver.node().id(), taker.node().id())))
+                    .max(Comparator.comparingLong(taker -> taker.usage().spareBytes()))
+                    .ifPresent(taker -> {
+                        taking.add(taker.node().id());
+                        order(giver, taker, giver.excessBytes(), taker.usage().spareBytes() / 2);
+                    });
+        }
+    }
+
+    private void order(Disk giver, Disk taker, long lackingBytes, long roomBytes) {
+        network.send(giver.node().info().peer(), new Control.Shed(taker.node().id(), lackingBytes, roomBytes));
     }
 
     private boolean shouldTake(Disk disk, boolean pressing) {

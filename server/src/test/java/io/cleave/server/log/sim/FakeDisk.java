@@ -42,15 +42,16 @@ final class FakeDisk {
 
     /** @param bytes as the bookie was given them, with BookKeeper's header */
     @SuppressWarnings("ArrayRecordComponent")
-    record Frame(long ledgerId, long id, byte[] bytes, long writtenAt) {
+    record Frame(long ledgerId, long id, byte[] bytes, long writtenAt, int blockBytes) {
         long bytesOnDisk() {
-            return Math.max(BLOCK_BYTES, bytes.length);
+            return Math.max(blockBytes, bytes.length);
         }
     }
 
     /** Its id, which counts from 1 in each run. */
     final int number;
 
+    final int blockBytes;
     private final long roomBytes;
     private final List<File> files = new ArrayList<>();
     private final Map<Long, NavigableMap<Long, Frame>> index = new TreeMap<>();
@@ -61,7 +62,8 @@ final class FakeDisk {
     private long usedBytes;
 
     /** @param roomBytes how much it takes before only the reserve is left */
-    FakeDisk(int number, long roomBytes) {
+    FakeDisk(int number, long roomBytes, int blockBytes) {
+        this.blockBytes = blockBytes;
         this.number = number;
         this.roomBytes = roomBytes;
     }

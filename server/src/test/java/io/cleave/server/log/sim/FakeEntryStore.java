@@ -156,6 +156,16 @@ final class FakeEntryStore implements Entries {
     }
 
     @Override
+    public boolean storeAgain(FileId id) {
+        disk.finishedFiles().stream()
+                .filter(file -> file.id.equals(id))
+                .flatMap(file -> file.frames.stream())
+                .filter(frame -> disk.isIndexed(frame) && !disk.isDamaged(frame))
+                .forEach(frame -> offer(Unpooled.wrappedBuffer(frame.bytes()), () -> {}));
+        return awaitStored(accepted) && stretchesIn(id, Integer.MAX_VALUE).isEmpty();
+    }
+
+    @Override
     public void beginAnotherFile() {
         disk.finishFile();
     }
@@ -217,7 +227,7 @@ final class FakeEntryStore implements Entries {
 
     private void write(byte[] bytes) {
         ByteBuf entry = Unpooled.wrappedBuffer(bytes);
-        FakeDisk.Frame frame = new FakeDisk.Frame(Envelope.ledgerOf(entry), Envelope.idOf(entry), bytes, world.now());
+        FakeDisk.Frame frame = new FakeDisk.Frame(Envelope.ledgerOf(entry), Envelope.idOf(entry), bytes, world.now(), disk.blockBytes);
         disk.write(frame);
         audit.stored(disk, frame);
     }

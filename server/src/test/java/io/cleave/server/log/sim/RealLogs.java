@@ -88,7 +88,7 @@ final class RealLogs implements LogLayer {
     }
 
     FakeDisk newDisk() {
-        disks.add(new FakeDisk(disks.size() + 1, setup.roomBytes()));
+        disks.add(new FakeDisk(disks.size() + 1, setup.roomBytes(), setup.blockBytes()));
         return disk(disks.size());
     }
 

@@ -14,12 +14,17 @@ import java.util.Map;
  *
  * @param roomBytes how much each disk takes before only its reserve is left
  * @param readdressing whether a node that starts takes any free address, as pods do, instead of its own
+ * @param blockBytes the least that an entry takes of a disk
  */
-record Setup(Retention retention, Duration repairDelay, long roomBytes, boolean readdressing) {
+record Setup(Retention retention, Duration repairDelay, long roomBytes, boolean readdressing, int blockBytes) {
     /** Nothing expires by age within a run. */
     static final Duration LONG_AGE = Duration.ofDays(1);
 
     private static final long AMPLE_ROOM_BYTES = 1 << 30;
+
+    Setup(Retention retention, Duration repairDelay, long roomBytes, boolean readdressing) {
+        this(retention, repairDelay, roomBytes, readdressing, FakeDisk.BLOCK_BYTES);
+    }
 
     static Setup draw(World world) {
         Duration age = world.chance(0.25) ? drawShortAge(world) : LONG_AGE;

@@ -18,7 +18,6 @@ import java.util.function.LongSupplier;
  * don't make a large disk look full.
  */
 public final class DiskSpace {
-    private static final double WARNING_SHARE = 0.15;
 
     private final long totalBytes;
     private final LongSupplier freeBytes;
@@ -54,8 +53,7 @@ public final class DiskSpace {
 
     public DiskUsage usage() {
         long free = freeBytes.getAsLong();
-        long reserve = reserveBytes(free);
-        boolean low = free <= reserve + Math.max(reserve, WARNING_SHARE * (recordBytes + free));
+        boolean low = new DiskUsage(totalBytes, free, recordBytes, DiskUsage.Level.OK).spareBytes() <= 0;
         return new DiskUsage(
                 totalBytes,
                 free,

@@ -1,5 +1,7 @@
 package io.cleave.server.log.builtin.space;
 
+import io.cleave.core.table.FormatLevel;
+import io.cleave.core.log.DiskUsage;
 import com.google.common.collect.Sets;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.table.Table;
@@ -37,12 +39,20 @@ import org.slf4j.LoggerFactory;
  * Frees room on this node's disk while the lease holder asks for that, by moving copies to an emptier one. A file mixes
  * the ledgers of its time, so it moves all those of one file, deletes that, and goes on with the file before it. The newest
  * go first, since the oldest will soon expire.
+ *
+ * <p>After faults, every file may have a ledger that the other disk holds already. A nearly full disk then moves those that can go,
+ * and packs the rest. It also deletes its {@link SurplusCopies} without being asked.
  */
 public final class DiskShedder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DiskShedder.class);
     private static final Duration IDLE = Duration.ofSeconds(1);
     private static final Duration UNTIL_IT_IS_SEEN = Duration.ofMillis(1500);
     private static final long NEWS_LASTS_NANOS = TimeUnit.MILLISECONDS.toNanos(3 * Control.Shed.REPEATED_EVERY_MS);
+
+    private static final long LEAST_TIDYING_GAP_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** Disks fill together, and the store has to answer them all. */
+    private static final long TIDYING_GAP_NANOS_PER_MEMBER = TimeUnit.MILLISECONDS.toNanos(100);
 
     private record Order(int taker, long lackingBytes, long roomBytes, long atNanos) {}
 
@@ -52,6 +62,7 @@ public final class DiskShedder implements AutoCloseable {
     private final Entries store;
     private final DiskWitness witness;
     private final CopyMover mover;
+    private final SurplusCopies surplus;
     private final Scheduler scheduler;
     private final AtomicReference<@Nullable Order> wanted = new AtomicReference<>();
     private volatile @Nullable Order fruitless;
@@ -59,6 +70,8 @@ public final class DiskShedder implements AutoCloseable {
 
     /** An earlier order may stem from what the disk held before the last moves, and another disk may have its turn by now. */
     private long seenAtNanos;
+
+    private long tidiedAtNanos;
 
     public DiskShedder(
             int node,
@@ -76,6 +89,8 @@ public final class DiskShedder implements AutoCloseable {
         bookie = host.bookie();
         store = bookie.store();
         witness = new DiskWitness(node, store, losses);
+        surplus = new SurplusCopies(chains, bookie, witness, mover, scheduler);
+        tidiedAtNanos = scheduler.nanos();
     }
 
     public void start() {
@@ -106,7 +121,38 @@ public final class DiskShedder implements AutoCloseable {
             }
             seenAtNanos = scheduler.nanos() + UNTIL_IT_IS_SEEN.toNanos();
         }
+        tidyIfDue();
         return IDLE;
+    }
+
+    private void tidyIfDue() throws InterruptedException {
+        Table table = tables.get();
+        long gapNanos = Math.max(LEAST_TIDYING_GAP_NANOS, table.members().size() * TIDYING_GAP_NANOS_PER_MEMBER);
+        if (isPressed() && table.formatLevel() >= FormatLevel.THIRD && scheduler.nanos() - tidiedAtNanos >= gapNanos) {
+            try {
+                ChainLookup lookup = newLookup();
+                surplus.forgetAbandoned(lookup, table);
+                surplus.freeFiles(lookup);
+            } catch (IOException | ExecutionException | TimeoutException e) {
+                LOG.debug("surplus copies stay for now", e);
+            }
+            tidiedAtNanos = scheduler.nanos();
+        }
+    }
+
+    private boolean isPressed() {
+        return bookie.space().usage().level() != DiskUsage.Level.OK;
+    }
+
+    private ChainLookup newLookup() throws InterruptedException, ExecutionException, TimeoutException {
+        return new ChainLookup(scheduler.await(chains.logIds()), chains, scheduler);
+    }
+
+    private Map<FileId, Set<Long>> filesNewestFirst() throws IOException {
+        Map<FileId, Set<Long>> files =
+                new TreeMap<>(Comparator.comparingLong(FileId::number).reversed());
+        files.putAll(store.filesUntouchedFor(Duration.ZERO));
+        return files;
     }
 
     private boolean tryToShed(Order order) throws InterruptedException {
@@ -115,7 +161,7 @@ public final class DiskShedder implements AutoCloseable {
                 return true;
             }
             store.beginAnotherFile();
-            return shedNewest(order);
+            return shedNewest(order) || (isPressed() && shedPartOfAFile(order));
         } catch (IOException | ExecutionException | TimeoutException e) {
             LOG.warn("no copies move to node {} for now: {}", order.taker(), e.toString());
             return false;
@@ -125,10 +171,8 @@ public final class DiskShedder implements AutoCloseable {
     /** Files that need no move, because an earlier one's ledgers filled them too, go on the way. Says whether it got anywhere. */
     private boolean shedNewest(Order order)
             throws IOException, InterruptedException, ExecutionException, TimeoutException {
-        ChainLookup lookup = new ChainLookup(scheduler.await(chains.logIds()), chains, scheduler);
-        Map<FileId, Set<Long>> newestFirst =
-                new TreeMap<>(Comparator.comparingLong(FileId::number).reversed());
-        newestFirst.putAll(store.filesUntouchedFor(Duration.ZERO));
+        ChainLookup lookup = newLookup();
+        Map<FileId, Set<Long>> newestFirst = filesNewestFirst();
         Map<Long, Long> ledgerBytes = new HashMap<>();
         boolean freed = false;
         boolean moved = false;
@@ -151,6 +195,35 @@ public final class DiskShedder implements AutoCloseable {
             freed |= canGo && empty(file.getKey(), file.getValue(), lookup);
         }
         return moved || freed;
+    }
+
+    /** Of the newest file that would then be worth packing. Says whether anything has moved. */
+    private boolean shedPartOfAFile(Order order)
+            throws IOException, InterruptedException, ExecutionException, TimeoutException {
+        ChainLookup lookup = newLookup();
+        Map<FileId, Set<Long>> newestFirst = filesNewestFirst();
+        Map<Long, Long> ledgerBytes = new HashMap<>();
+        for (Map.Entry<FileId, Set<Long>> file : newestFirst.entrySet()) {
+            List<Ledger> going = new ArrayList<>();
+            for (Ledger ledger : stillNeeded(file.getValue(), lookup)) {
+                going.add(ledger);
+                if (!canAllGo(Set.of(ledger.id()), order.taker(), lookup)
+                        || bytesOf(going, newestFirst, ledgerBytes) > order.roomBytes()) {
+                    going.remove(ledger);
+                }
+            }
+            if (!going.isEmpty() && surplus.wouldPackWithout(going, file.getKey(), file.getValue(), lookup)) {
+                for (Ledger ledger : going) {
+                    if (!move(ledger, order, lookup)) {
+                        return false;
+                    }
+                    surplus.forget(ledger.id(), lookup);
+                }
+                surplus.freeFiles(lookup);
+                return true;
+            }
+        }
+        return false;
     }
 
     /** @param known by ledger, what has been added up already */
@@ -215,35 +288,10 @@ public final class DiskShedder implements AutoCloseable {
         return moved;
     }
 
-    /**
-     * Repair may be about to count on this copy again. It asks the bookie between its read of the chain and its write. So it
-     * either finds the copy disowned, or wins against the write here, which changes nothing else, or has to ask again.
-     */
-    private void forget(long ledgerId, ChainLookup lookup)
-            throws IOException, InterruptedException, ExecutionException, TimeoutException {
-        if (lookup.hasExpired(ledgerId)) {
-            bookie.delete(ledgerId);
-            return;
-        }
-        long logId = lookup.logOf(ledgerId).orElseThrow();
-        bookie.disown(ledgerId);
-        try {
-            ChainStore.Stored seen = scheduler.await(chains.fetch(logId));
-            Optional<Ledger> surplus = seen.chain().ledger(ledgerId).filter(mover::isSurplus);
-            if (surplus.isPresent()
-                    && mover.isConfirmed(surplus.get())
-                    && scheduler.await(chains.replace(logId, seen, seen.chain()))) {
-                store.forget(ledgerId);
-            }
-        } finally {
-            bookie.disown(Ledger.UNKNOWN);
-        }
-    }
-
     private boolean empty(FileId file, Set<Long> ledgerIds, ChainLookup lookup)
             throws IOException, InterruptedException, ExecutionException, TimeoutException {
         for (long ledgerId : Sets.intersection(ledgerIds, store.ledgers())) {
-            forget(ledgerId, lookup);
+            surplus.forget(ledgerId, lookup);
         }
         boolean empty = store.stretchesIn(file, Integer.MAX_VALUE).isEmpty();
         if (empty) {

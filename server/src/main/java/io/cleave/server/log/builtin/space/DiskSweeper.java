@@ -149,7 +149,7 @@ public final class DiskSweeper implements Sweeper {
         }
     }
 
-    private static boolean haveAllExpired(Set<Long> ledgerIds, ChainLookup lookup)
+    static boolean haveAllExpired(Set<Long> ledgerIds, ChainLookup lookup)
             throws InterruptedException, ExecutionException, TimeoutException {
         for (long ledgerId : ledgerIds) {
             if (!lookup.hasExpired(ledgerId)) {

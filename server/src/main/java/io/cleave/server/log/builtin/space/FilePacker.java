@@ -70,7 +70,7 @@ final class FilePacker {
         long copiedBytes = 0;
         for (Usage each : sparse) {
             if (copiedBytes < MAX_BYTES_PER_PASS
-                    && hasRoomFor(each, bookie.space().usage())
+                    && hasRoomFor(each.keptBytes(), bookie.space().usage())
                     && haveEnded(finished.getOrDefault(each.file(), Set.of()), lookup)) {
                 if (!store.storeAgain(each.file())) {
                     return;
@@ -81,12 +81,12 @@ final class FilePacker {
         }
     }
 
-    private static boolean hasRoomFor(Usage file, DiskUsage disk) {
-        return file.keptBytes() <= disk.freeBytes() - disk.reserveBytes() / 2;
+    static boolean hasRoomFor(long bytes, DiskUsage disk) {
+        return bytes <= disk.freeBytes() - disk.reserveBytes() / 2;
     }
 
     /** Only an ended ledger has a date, by which the limit knows that entries are older than their place on the disk says. */
-    private static boolean haveEnded(Set<Long> ledgerIds, ChainLookup lookup)
+    static boolean haveEnded(Set<Long> ledgerIds, ChainLookup lookup)
             throws InterruptedException, ExecutionException, TimeoutException {
         for (long ledgerId : ledgerIds) {
             if (lookup.ledger(ledgerId).filter(Ledger::isOpen).isPresent()) {
