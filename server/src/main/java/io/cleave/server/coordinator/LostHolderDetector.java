@@ -5,7 +5,9 @@ import io.cleave.core.table.Leader;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Table;
+import io.cleave.core.table.Zones;
 import io.cleave.server.peer.Peers;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -32,6 +34,7 @@ import org.slf4j.LoggerFactory;
  * lease back and forth. A mistake is safe, since the new fence stops the old holder.
  *
  * <p>A few machines of each zone are asked, and a zone in which none answers is taken to have gone with the holder.
+ * In that case the first sign is enough before the connection has timed out.
  */
 final class LostHolderDetector {
     private static final Logger LOG = LoggerFactory.getLogger(LostHolderDetector.class);
@@ -39,6 +42,9 @@ final class LostHolderDetector {
 
     /** If one whole zone is silent by then and everybody else has answered, the connections' timeouts aren't waited for. */
     private static final long ZONE_PATIENCE_MS = 100;
+
+    /** With that patience, the second after which nodes are evicted. The connection's own timeout comes half a second later. */
+    private static final Duration ZONE_SILENCE = Duration.ofMillis(900);
 
     private record Loss(long fence, List<Address> silentPeers) {}
 
@@ -56,9 +62,13 @@ final class LostHolderDetector {
 
     /** To be called several times a second, by a process that also keeps sending to the holder. */
     void watch() {
-        Leader holder = tables.get().leader();
+        Table table = tables.get();
+        Leader holder = table.leader();
         if (holder.fence() > 0) {
-            peers.watch(holder.peer(), () -> connectionLost(holder.peer()));
+            peers.watch(holder.peer(), () -> askAround(holder.peer(), false));
+            if (Zones.canSpareOne(table)) {
+                peers.ifSilentFor(holder.peer(), ZONE_SILENCE, () -> askAround(holder.peer(), true));
+            }
         }
     }
 
@@ -68,7 +78,7 @@ final class LostHolderDetector {
         return loss.fence() == fence ? loss.silentPeers() : List.of();
     }
 
-    private void connectionLost(Address peer) {
+    private void askAround(Address peer, boolean onlyWithItsZone) {
         Table table = tables.get();
         Leader holder = table.leader();
         if (!holder.peer().equals(peer)) {
@@ -112,7 +122,9 @@ final class LostHolderDetector {
                 });
         var unused = settled.thenRun(() -> {
             List<Address> silent = party.peers();
-            if (silent.contains(peer) && party.anyWitnessAnswers() && !isEvicted()) {
+            if (silent.contains(peer)
+                    && (onlyWithItsZone ? party.isJustOneZone() : party.anyWitnessAnswers())
+                    && !isEvicted()) {
                 LOG.info("the machine that held the lease with fence {} doesn't answer", holder.fence());
                 last = new Loss(holder.fence(), silent);
                 ifLost.accept(holder.fence());

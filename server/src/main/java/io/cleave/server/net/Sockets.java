@@ -2,6 +2,7 @@ package io.cleave.server.net;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -12,11 +13,13 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.time.Duration;
 import java.util.concurrent.ThreadFactory;
 
 /** What the peer port and the bookie port have in common. */
@@ -56,6 +59,15 @@ public final class Sockets {
                         .option(EpollChannelOption.TCP_USER_TIMEOUT, unacknowledgedMs)
                         .option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true)
                 : dialer.channel(NioSocketChannel.class);
+    }
+
+    /** Whether the kernel is sending bytes again, and has had no acknowledgement for so long. It takes Linux, and the channel's thread. */
+    public static boolean isUnacknowledgedFor(Channel channel, Duration time) {
+        if (!(channel instanceof EpollSocketChannel socket) || !channel.isActive()) {
+            return false;
+        }
+        EpollTcpInfo state = socket.tcpInfo();
+        return state.retransmits() > 0 && state.lastAckRecv() >= time.toMillis();
     }
 
     /**

@@ -2,9 +2,11 @@ package io.cleave.server.peer;
 
 import io.cleave.server.net.Hello;
 import io.cleave.server.net.PendingChannels;
+import io.cleave.server.net.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -83,6 +85,10 @@ final class Link implements Backlog.Holder {
                 }
             });
         }
+    }
+
+    boolean isUnacknowledgedFor(Duration time) {
+        return Sockets.isUnacknowledgedFor(channel, time);
     }
 
     void close() {

@@ -143,6 +143,15 @@ public final class Peers implements Network, AutoCloseable {
                 }));
     }
 
+    /** Looks once. The task runs on the I/O thread, if the peer's machine has taken nothing of an open connection for so long. */
+    public void ifSilentFor(Address peer, Duration time, Runnable task) {
+        withLink(peer, link -> {
+            if (link.isUnacknowledgedFor(time)) {
+                task.run();
+            }
+        });
+    }
+
     /**
      * Whether the peer's machine accepts or refuses a new connection, as it does even for a frozen process. The answer comes
      * on the I/O thread.
