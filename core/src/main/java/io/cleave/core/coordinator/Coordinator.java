@@ -266,6 +266,7 @@ public final class Coordinator {
             nodeChecks.visited(index.table().members().size());
             nodesChecked = true;
             failureDetector.tick();
+            failureDetector.slowMachines.tick(index, loads);
             hotNodes.tick(index);
             heirPlanner.tick(index);
             rebalancer.tick(index);

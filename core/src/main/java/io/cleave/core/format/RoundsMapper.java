@@ -68,6 +68,7 @@ final class RoundsMapper {
                 .setKeptBytes(sweep.keptBytes())
                 .setFleetingBytes(sweep.fleetingBytes())
                 .setKeepsNothing(sweep.keepsNothing())
+                .addAllStuckIn(sweep.stuckIn())
                 .addAllForAge(toProto(swept.wish().forAge()))
                 .addAllForSize(toProto(swept.wish().forSize()))
                 .addAllRemovedLogs(swept.wish().removedLogs())
@@ -86,7 +87,8 @@ final class RoundsMapper {
                         proto.getLacksRoom(),
                         proto.getKeptBytes(),
                         proto.getFleetingBytes(),
-                        proto.getKeepsNothing()),
+                        proto.getKeepsNothing(),
+                        List.copyOf(proto.getStuckInList())),
                 new ExpiryWish(
                         cutOf(proto.getForAgeList()),
                         cutOf(proto.getForSizeList()),

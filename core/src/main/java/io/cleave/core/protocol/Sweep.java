@@ -15,6 +15,7 @@ import java.util.List;
  * @param fleetingBytes how much this incarnation has appended to topics that are compacted, or whose retention is at most a
  *     quarter of the cluster's
  * @param keepsNothing whether the sweep has met no kept topic with records, so that no backup needs the cut for those ranges
+ * @param stuckIn logs in whose part of the cut it has records that it can't move
  */
 public record Sweep(
         long round,
@@ -24,4 +25,5 @@ public record Sweep(
         boolean lacksRoom,
         long keptBytes,
         long fleetingBytes,
-        boolean keepsNothing) {}
+        boolean keepsNothing,
+        List<Long> stuckIn) {}

@@ -2,11 +2,15 @@ package io.cleave.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Partition;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A process that is known to have gone is evicted early, and one that is probably only slow is evicted late. */
 class MachineHealthTest {
@@ -29,9 +33,51 @@ class MachineHealthTest {
         stage.run(120_000);
         assertThat(stage.down()).isEmpty();
 
-        KnownBug.stillShows(
-                "slow-machine-keeps-its-partitions",
-                () -> assertThat(stage.ownedBy(0)).isEmpty());
+        assertThat(stage.ownedBy(0)).isEmpty();
+        assertThat(stage.ownedBy(3)).isEmpty();
+        assertThat(stage.overview().waitingFor()).singleElement().asString().contains("is slow");
+
+        stage.nodes.forEach(node -> node.heartbeatMs = 100);
+        stage.run(120_000);
+        assertThat(stage.ownedBy(0)).isNotEmpty();
+        assertThat(stage.overview().waitingFor()).isEmpty();
+    }
+
+    @Test
+    void aPartitionThatSlowsEachOwnerDownIsNotChasedRoundTheCluster() {
+        long hash = stage.ownedBy(0).get(0).range().first();
+        List<String> machines = new ArrayList<>();
+        for (int second = 0; second < 900; second++) {
+            String slowed =
+                    stage.node(stage.table.partitionOf(hash).owner()).info.machine();
+            if (machines.isEmpty() || !machines.get(machines.size() - 1).equals(slowed)) {
+                machines.add(slowed);
+            }
+            stage.nodes.forEach(node -> node.heartbeatMs = node.info.machine().equals(slowed) ? 700 : 100);
+            stage.run(1000);
+        }
+
+        assertThat(machines)
+                .as("away, and perhaps back as its machine is filled again")
+                .hasSizeBetween(2, 3);
+        assertThat(stage.ownedBy(0)).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"it is hot", "others are slow too", "only one of its nodes is"})
+    void aLateMachineKeepsItsPartitionsIf(String excuse) {
+        switch (excuse) {
+            case "it is hot" -> {
+                stage.heat.put(0L, 40_000.0);
+                List.of(0, 3).forEach(node -> stage.nodes.get(node).heartbeatMs = 400);
+            }
+            case "others are slow too" -> stage.nodes.forEach(node -> node.heartbeatMs = 400);
+            default -> stage.nodes.get(0).heartbeatMs = 400;
+        }
+        List<Partition> owned = stage.ownedBy(3);
+        stage.run(120_000);
+
+        assertThat(stage.ownedBy(3)).containsAll(owned);
     }
 
     @Test

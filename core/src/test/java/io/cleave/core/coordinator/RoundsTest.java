@@ -67,7 +67,7 @@ class RoundsTest {
         stage.runUntil(() -> rounds().isOpen());
 
         report(0, earlier, List.of(HashRange.ALL));
-        Sweep all = new Sweep(rounds().number(), List.of(HashRange.ALL), false, "", false, 0, 0, true);
+        Sweep all = new Sweep(rounds().number(), List.of(HashRange.ALL), false, "", false, 0, 0, true, List.of());
         stage.receive(new Control.Swept(stage.member(0).incarnation(), 1, all, ExpiryWish.NONE));
         stage.run(3 * GRAIN_MS);
 
@@ -162,7 +162,7 @@ class RoundsTest {
             stage.commit(new Change.RaiseFormatLevel(FormatLevel.SIXTH), stage.table.ringVersion());
             stage.replaceCoordinator();
         }
-        Sweep keeps = new Sweep(rounds().number(), List.of(), false, "", false, 1, 0, true);
+        Sweep keeps = new Sweep(rounds().number(), List.of(), false, "", false, 1, 0, true, List.of());
         stage.receive(new Control.Swept(stage.member(0).incarnation(), 0, keeps, ExpiryWish.NONE));
         stage.run(GRAIN_MS);
         takeBackup();
@@ -234,8 +234,46 @@ class RoundsTest {
         stage.run(GRAIN_MS);
 
         assertThat(droppable()).isPositive();
+        assertThat(droppable()).isEqualTo(wishedBelow);
+
+        wantUpTo(3 * OLD_ENTRIES);
         KnownBug.stillShows(
-                "regular-backups-lift-size-limit", () -> assertThat(droppable()).isEqualTo(wishedBelow));
+                "regular-backups-lift-size-limit",
+                () -> assertThat(droppable()).as("between two backups").isEqualTo(wishedBelow));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aBackupFreesNothingThatWasSweptAfterItOrForAnotherRetention(boolean retentionChanges) {
+        stage.ask(new OperatorRequest.SetRetention(null, GIB, true, "ada"));
+        forSize = true;
+        takeBackup();
+        wantUpTo(OLD_ENTRIES);
+        wantUpTo(2 * OLD_ENTRIES);
+        BackupMark slow = new BackupMark(stage.table.version(), stage.wallMillis());
+        wantUpTo(3 * OLD_ENTRIES);
+        wantUpTo(4 * OLD_ENTRIES);
+        assertThat(droppable()).isZero();
+        assertThat(stage.overview().expiry().holdUps())
+                .singleElement()
+                .asString()
+                .contains("newest backup");
+        if (retentionChanges) {
+            stage.ask(new OperatorRequest.SetRetention(2 * AGE_MS, null, true, "ada"));
+        }
+
+        stage.backup = slow;
+        wantUpTo(4 * OLD_ENTRIES);
+
+        assertThat(droppable()).isEqualTo(retentionChanges ? 0 : 2 * OLD_ENTRIES);
+    }
+
+    private void wantUpTo(long entry) {
+        wishedBelow = entry;
+        for (int second = 0; second < 10; second++) {
+            sweep(0, 1, 2);
+            stage.run(1000);
+        }
     }
 
     @Test
@@ -351,7 +389,7 @@ class RoundsTest {
                 IntStream.range(0, nodes).mapToObj(ScriptedCluster.Actor::new).toList(), 2 * nodes, FormatLevel.THIRD);
         stage.ask(new OperatorRequest.SetRetention(AGE_MS, null, true, "ada"));
         assertThat(stage.table.rounds().gated()).isFalse();
-        Sweep wantsGate = new Sweep(0, List.of(), true, "", false, 0, 0, true);
+        Sweep wantsGate = new Sweep(0, List.of(), true, "", false, 0, 0, true, List.of());
         stage.receive(new Control.Swept(stage.member(0).incarnation(), 0, wantsGate, ExpiryWish.NONE));
         stage.runUntil(() -> stage.table.rounds().gated());
         return stage;
@@ -386,7 +424,7 @@ class RoundsTest {
         stage.receive(new Control.Swept(
                 stage.member(node).incarnation(),
                 0,
-                new Sweep(round, ranges, false, heldBy, lacksRoom, keptBytes, fleetingBytes, keptBytes == 0),
+                new Sweep(round, ranges, false, heldBy, lacksRoom, keptBytes, fleetingBytes, keptBytes == 0, List.of()),
                 forSize ? new ExpiryWish(LogCut.NONE, old, List.of()) : new ExpiryWish(old, LogCut.NONE, List.of())));
     }
 

@@ -120,7 +120,7 @@ public final class Cluster {
     public void askForTheGate() {
         Table table = store.table();
         if (!table.rounds().gated()) {
-            Sweep sweep = new Sweep(0, List.of(), true, "", false, 0, 0, true);
+            Sweep sweep = new Sweep(0, List.of(), true, "", false, 0, 0, true, List.of());
             NodeHost asker = world.any(nodes);
             asker.execute(() -> asker.send(
                     table.leader().peer(),

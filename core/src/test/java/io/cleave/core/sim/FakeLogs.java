@@ -25,8 +25,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -43,6 +45,9 @@ final class FakeLogs implements LogLayer {
 
     /** These are only what a test has put in. */
     final Map<Host, KnownStarts> knownStarts = new HashMap<>();
+
+    /** Logs whose disks are away, for reads of single records. */
+    final Set<Long> unreadable = new HashSet<>();
 
     final FakeExpiry expiry;
 
@@ -309,6 +314,9 @@ final class FakeLogs implements LogLayer {
             public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
                 byte[] record = record(logId, entry, position);
                 recordsRead++;
+                if (unreadable.contains(logId)) {
+                    return CompletableFuture.failedFuture(new IOException("no copy can be reached"));
+                }
 
                 if (world.chance(stalledReads)) {
                     CompletableFuture<Boolean> stall = new CompletableFuture<>();

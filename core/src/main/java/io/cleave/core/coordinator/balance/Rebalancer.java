@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Starts the moves that nobody asks for, at a pace that the cluster doesn't feel. It empties nodes that are draining or being
@@ -197,9 +198,10 @@ public final class Rebalancer {
         return sharing.isEmpty() ? 0 : (long) (loads.totalRate() / sharing.size());
     }
 
-    /** The retiring nodes that can't be emptied for lack of memory, in plain words. */
+    /** The retiring nodes that can't be emptied for lack of memory, and the slow machines, in plain words. */
     public List<String> waitingFor(TableIndex index) {
-        return drains.waitingFor(index);
+        return Stream.concat(drains.waitingFor(index).stream(), failureDetector.slowMachines.describe().stream())
+                .toList();
     }
 
     private List<Move> evenOut(long room, TableIndex index) {

@@ -8,6 +8,7 @@ import io.cleave.core.table.Change;
 import io.cleave.core.table.Table;
 import java.time.Instant;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -18,16 +19,19 @@ import org.jspecify.annotations.Nullable;
 final class BackupWait {
     private static final long ASK_EVERY_MS = 2000;
 
+    /** An answer from before a sweep had ended says nothing of that sweep. */
+    private record Question(long round, boolean isSwept) {}
+
     private final TermClock time;
     private final LogEnds logs;
     private final Executor thread;
-    private long round = -1;
+    private Question question = new Question(-1, false);
     private long askedAt;
 
     /** A version that was committed after the round's sweep had ended, if it is above the round's number. */
     private long sweptBy;
 
-    /** As the store had it at some time after the round's sweep. */
+    /** As the store had it at some time since the question arose. */
     private @Nullable BackupMark newest;
 
     private BackupMark lastSeen = BackupMark.NONE;
@@ -44,7 +48,7 @@ final class BackupWait {
 
     /** For a round that has been swept. Unless the wait is over, it may add to the draft. */
     boolean isOver(CommitDraft draft, Table table) {
-        ask(table.rounds().number());
+        ask(new Question(table.rounds().number(), true));
         if (newest == null) {
             return false;
         }
@@ -52,6 +56,7 @@ final class BackupWait {
             // A first backup leaves its mark before it reads the chains, so it will hold all that the sweep wrote.
             return true;
         }
+        long round = question.round();
         if (sweptBy <= round) {
             long version = draft.version();
             // It changes nothing, but tells later backups from earlier ones without a clock.
@@ -61,6 +66,23 @@ final class BackupWait {
             return false;
         }
         return newest.tableVersion() >= sweptBy;
+    }
+
+    /** The newest backup has all that was swept before this version. It is 0 until the store has answered in the present round. */
+    long coveredVersion(Table table) {
+        ask(
+                question.round() == table.rounds().number()
+                        ? question
+                        : new Question(table.rounds().number(), false));
+        if (newest == null) {
+            return 0;
+        }
+        return newest.equals(BackupMark.NONE) ? Long.MAX_VALUE : newest.tableVersion();
+    }
+
+    /** The least version that a backup must have for the open round, once that has been settled. */
+    OptionalLong neededVersion(Table table) {
+        return sweptBy > table.rounds().number() ? OptionalLong.of(sweptBy) : OptionalLong.empty();
     }
 
     /** Whether backups come regularly, at least once in a grain, and the next isn't overdue. */
@@ -78,9 +100,9 @@ final class BackupWait {
                         .formatted(Instant.ofEpochSecond(newest.takenAtMs() / 1000));
     }
 
-    private void ask(long sweptRound) {
-        if (round != sweptRound) {
-            round = sweptRound;
+    private void ask(Question asked) {
+        if (!question.equals(asked)) {
+            question = asked;
             newest = null;
         } else if (time.since(askedAt) < ASK_EVERY_MS) {
             return;
@@ -89,7 +111,7 @@ final class BackupWait {
         var unused = logs.newestBackup()
                 .thenAcceptAsync(
                         mark -> {
-                            newest = round == sweptRound ? mark : newest;
+                            newest = question.equals(asked) ? mark : newest;
                             notePace(mark);
                         },
                         thread);

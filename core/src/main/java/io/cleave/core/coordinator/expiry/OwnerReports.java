@@ -56,9 +56,12 @@ final class OwnerReports {
                 .filter(report -> !report.sweep().heldBy().isEmpty()
                         && nowMs - failingSince.getOrDefault(report.from().node(), nowMs) >= WORRYING_FAILURE_MS)
                 .limit(Overview.WAITS_NAMED)
-                .map(report -> "on node " + report.from().node() + ", "
-                        + report.sweep().heldBy())
+                .map(OwnerReports::describeHold)
                 .toList();
+    }
+
+    static String describeHold(Control.Swept report) {
+        return "on node " + report.from().node() + ", " + report.sweep().heldBy();
     }
 
     void forgetTheEvicted(Table table) {

@@ -31,13 +31,7 @@ final class RoundPlanner {
 
     Optional<Change.BeginRound> next(Table table) {
         Rounds rounds = table.rounds();
-        LogCut wished = reports.wished(ExpiryWish::forAge);
-        if (!keptRecordsCrowdTheLimit(table.retention())) {
-            wished = wished.with(reports.wished(ExpiryWish::forSize));
-        }
-        LogCut more = new LogCut(wished.beyond(rounds.released()).fronts().stream()
-                .limit(MAX_LOGS_ADDED)
-                .toList());
+        LogCut more = oldestOf(wished(table));
         if (more.isEmpty()) {
             return Optional.empty();
         }
@@ -48,6 +42,39 @@ final class RoundPlanner {
                 .distinct()
                 .toList();
         return Optional.of(new Change.BeginRound(part(more, share, rounds), removed, allowanceBytes()));
+    }
+
+    /** A round in place of the open one that leaves those logs alone, unless it would have nothing to do. */
+    Optional<Change.BeginRound> without(SparedLogs spared, Table table) {
+        LogCut more = oldestOf(spared.leaveOutOf(wished(table)));
+        return more.isEmpty() && !table.rounds().suspended()
+                ? Optional.empty()
+                : Optional.of(new Change.BeginRound(part(more, share, table.rounds()), List.of(), allowanceBytes()));
+    }
+
+    /** A round that includes the open one, if the size limit has come to want more and the disks have room for its copies. */
+    Optional<Change.BeginRound> longer(SparedLogs spared, Table table) {
+        Rounds rounds = table.rounds();
+        LogCut further = spared.leaveOutOf(reports.wished(ExpiryWish::forSize)).beyond(rounds.cut());
+        LogCut more = rounds.cut().with(further).beyond(rounds.released());
+        return further.isEmpty()
+                        || more.fronts().size() > MAX_LOGS_ADDED
+                        || anyDiskIsFilling()
+                        || keptRecordsCrowdTheLimit(table.retention())
+                ? Optional.empty()
+                : Optional.of(new Change.BeginRound(more, List.of(), allowanceBytes()));
+    }
+
+    private LogCut wished(Table table) {
+        LogCut wished = reports.wished(ExpiryWish::forAge);
+        if (!keptRecordsCrowdTheLimit(table.retention())) {
+            wished = wished.with(reports.wished(ExpiryWish::forSize));
+        }
+        return wished.beyond(table.rounds().released());
+    }
+
+    private static LogCut oldestOf(LogCut cut) {
+        return new LogCut(cut.fronts().stream().limit(MAX_LOGS_ADDED).toList());
     }
 
     /** A round in place of the open one, if an owner has run out of room and a shorter cut may need less. */

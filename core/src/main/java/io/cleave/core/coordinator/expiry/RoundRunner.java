@@ -12,12 +12,15 @@ import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.HashRanges;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.FormatLevel;
+import io.cleave.core.table.LogCut;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Rounds;
 import io.cleave.core.table.Table;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 
 /** Turns the gate on, begins rounds, and releases a round's cut once owners of the whole ring have swept for it. */
@@ -32,10 +35,15 @@ public final class RoundRunner {
 
     private static final long WORRYING_SWEEP_MS = 60_000;
 
+    /** While a backup is awaited. What the size limit has asked for since the last of them stays until the backup after that. */
+    private static final long LONGER_ROUND_EVERY_MS = 2000;
+
     private final TermClock time;
     private final SweptRanges swept = new SweptRanges();
     private final OwnerReports reports;
     private final RoundPlanner planner;
+    private final SparedLogs spared;
+    private final SweptCuts earlier = new SweptCuts();
     private final EarlyReclaim early;
     private final BackupWait backups;
     private final KeptRecordsNote keptNote = new KeptRecordsNote();
@@ -52,6 +60,7 @@ public final class RoundRunner {
         this.time = time;
         reports = new OwnerReports(nodes);
         planner = new RoundPlanner(reports);
+        spared = new SparedLogs(reports);
         backups = new BackupWait(time, logs, thread);
         early = new EarlyReclaim(time, reports, loads, nodes);
     }
@@ -96,6 +105,9 @@ public final class RoundRunner {
                                     .formatted(Units.duration(Duration.ofMillis(waitedMs)), cause)));
         }
         if (holdUps.isEmpty()) {
+            holdUps.addAll(spared.describe());
+        }
+        if (holdUps.isEmpty()) {
             holdUps.addAll(reports.lastingFailures(time.now()));
         }
         if (planner.keptRecordsCrowdTheLimit(table.retention()) && planner.waitsForSize(table)) {
@@ -109,10 +121,12 @@ public final class RoundRunner {
 
     private void advance(CommitDraft draft, Table table) {
         Rounds rounds = table.rounds();
-        awaitsBackup = false;
+        awaitsBackup = earlier.anyWaits(table);
         if (rounds.isOpen() && !swept.of(table).covers(HashRange.ALL)) {
             unsweptAt = time.now();
-            planner.shorter(table).ifPresent(round -> begin(round, "a shorter round of expiry begins", draft));
+            if (!releaseEarlier(draft, table)) {
+                shortenIfStuck(draft, table);
+            }
             return;
         }
         if (rounds.isOpen()) {
@@ -120,9 +134,49 @@ public final class RoundRunner {
             return;
         }
         contentAt = time.now();
+        spared.roundHasEnded(rounds);
         long grainMs = table.logRetention().grain().toMillis();
         if (rounds.gated() && (time.since(begunAt) >= grainMs / ROUNDS_PER_GRAIN || planner.isSpaceShort(table))) {
             planner.next(table).ifPresent(round -> begin(round, "a round of expiry begins", draft));
+        }
+    }
+
+    private void shortenIfStuck(CommitDraft draft, Table table) {
+        if (time.since(begunAt) >= WORRYING_HOLD_MS && spared.noteStuck(table.rounds())) {
+            planner.without(spared, table)
+                    .ifPresent(
+                            round -> begin(round, "a round of expiry begins without the logs that hold it up", draft));
+        }
+        if (draft.isEmpty()) {
+            planner.shorter(table).ifPresent(round -> begin(round, "a shorter round of expiry begins", draft));
+        }
+    }
+
+    /** Goes back to an earlier round's cut and releases that, if it has got its backup. Says whether it has. */
+    private boolean releaseEarlier(CommitDraft draft, Table table) {
+        Optional<LogCut> cut = earlier.anyWaits(table) && planner.isSpaceShort(table)
+                ? earlier.longestSweptBy(backups.coveredVersion(table), table)
+                : Optional.empty();
+        if (cut.isPresent()) {
+            Rounds rounds = table.rounds();
+            draft.add(new Change.BeginRound(cut.get().beyond(rounds.released()), List.of(), rounds.allowanceBytes()));
+            draft.add(new Change.ReleaseRound(draft.version()));
+            draft.because("what was swept before the newest backup is released");
+        }
+        return cut.isPresent();
+    }
+
+    /** Or the size limit would get at each backup only what it had wanted at the one before. */
+    private void useTheWait(CommitDraft draft, Table table) {
+        OptionalLong sweptBy = backups.neededVersion(table);
+        if (draft.isEmpty()
+                && !releaseEarlier(draft, table)
+                && sweptBy.isPresent()
+                && time.since(begunAt) >= LONGER_ROUND_EVERY_MS) {
+            planner.longer(spared, table).ifPresent(round -> {
+                earlier.makeWay(sweptBy.getAsLong(), draft, table);
+                begin(round, "a longer round of expiry begins, while a backup is awaited", draft);
+            });
         }
     }
 
@@ -130,6 +184,7 @@ public final class RoundRunner {
     private void releaseIfDue(CommitDraft draft, Table table) {
         boolean hasOldCopies = swept.hasKeptRecords(table)
                 || keptNote.stands(table)
+                || earlier.anyWaits(table)
                 || table.retention().keepsEveryTopic(table.rounds().earlyAgeMs());
         // Until a grain has passed, snapshots of the store and earlier backups can still be restored with their
         // records.
@@ -138,6 +193,7 @@ public final class RoundRunner {
                 || planner.isSpaceShort(table);
         awaitsBackup = hasOldCopies && !backups.isOver(draft, table);
         if (isDue && awaitsBackup) {
+            useTheWait(draft, table);
             return;
         }
         contentAt = time.now();
@@ -162,8 +218,7 @@ public final class RoundRunner {
                         + " has no room to rewrite the records that must live on; add space, or delete such topics"));
         reports.all().stream()
                 .filter(report -> !report.sweep().heldBy().isEmpty())
-                .forEach(report -> causes.add("on node " + report.from().node() + ", "
-                        + report.sweep().heldBy()));
+                .forEach(report -> causes.add(OwnerReports.describeHold(report)));
         HashRanges done = swept.of(table);
         boolean slow = waitedMs
                 >= Math.max(WORRYING_SWEEP_MS, table.logRetention().grain().toMillis());

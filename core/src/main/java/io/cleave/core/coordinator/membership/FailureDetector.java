@@ -77,6 +77,8 @@ public final class FailureDetector {
     /** A node repeats its symptoms every second, and the one message that says they have gone may be lost. */
     private static final long SYMPTOMS_LAST_MS = 3000;
 
+    public final SlowMachines slowMachines;
+
     private final TermClock time;
     private final long timeoutMs;
     private final long graceMs;
@@ -103,6 +105,7 @@ public final class FailureDetector {
         graceMs = settings.grace().toMillis();
         grace = new GracePeriod(time, graceMs);
         machineHealth = new MachineHealth(time, timeoutMs);
+        slowMachines = new SlowMachines(time, timeoutMs);
         follow(table);
         // The nodes have yet to learn where to send their heartbeats.
         grace.lastAtLeast(2 * timeoutMs);
@@ -180,6 +183,7 @@ public final class FailureDetector {
         }
         if (watch.last != null) {
             surge.heardAfter(silence(watch));
+            slowMachines.heardAfter(heartbeat.from().node(), silence(watch));
         }
         if (watch.last != null && silence(watch) > timeoutMs / 2) {
             machineHealth.heardLate(watch.machine);
@@ -346,9 +350,11 @@ public final class FailureDetector {
         return watch != null && watch.leaving;
     }
 
-    /** Whether it should own nothing, because it is draining or being stopped. */
+    /** Whether it should own nothing, because it is draining or being stopped, or its machine is slow. */
     public boolean isRetiring(Member member) {
-        return member.draining() || isLeaving(member.incarnation());
+        return member.draining()
+                || isLeaving(member.incarnation())
+                || slowMachines.isToBeEmptied(member.info().machine());
     }
 
     public boolean anyFitBesides(Incarnation incarnation) {

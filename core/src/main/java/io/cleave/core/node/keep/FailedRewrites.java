@@ -68,6 +68,11 @@ final class FailedRewrites {
         return failures.containsKey(hash);
     }
 
+    boolean keepsFailing(long hash) {
+        Failure last = failures.get(hash);
+        return last != null && last.count() > FAILURES_BY_CHANCE;
+    }
+
     boolean mustWait(long hash) {
         return waiting.contains(hash);
     }

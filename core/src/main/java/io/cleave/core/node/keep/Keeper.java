@@ -112,20 +112,23 @@ public final class Keeper {
                 state.table().rounds().number(),
                 sweep.swept(),
                 keeping.wantsGate(),
-                heldBy.isEmpty() ? describeLosses() : heldBy,
+                heldBy.isEmpty() ? describeTroubles() : heldBy,
                 lacksRoom,
                 keptBytes,
                 keeping.fleetingBytes(),
-                !sweep.hasMetKeptRecords());
+                !sweep.hasMetKeptRecords(),
+                sweep.stuckIn());
     }
 
-    private String describeLosses() {
+    private String describeTroubles() {
         withGaps.removeIf(topic -> !topic.equals(state.served(topic.hash())) || !hasGaps(topic));
         return Stream.concat(
                         withGaps.stream()
                                 .map(topic -> FailedRewrites.describe(
                                         topic, topic.keptView().archive().gaps().describeFrom(topic.heldFrom()))),
-                        Stream.of(failures.describeLastingAmong(losses.unchecked())))
+                        Stream.of(
+                                failures.describeLastingAmong(losses.unchecked()),
+                                budget.describe(environment.clock().nanos())))
                 .filter(each -> !each.isEmpty())
                 .collect(Collectors.joining("; "));
     }
@@ -169,6 +172,7 @@ public final class Keeper {
     }
 
     private void patrol(int topics, long now) {
+        budget.fitTo(environment.logs().diskUsage(), state.table().logRetention());
         boolean keepsAll = keeping.mustKeep(TopicSettings.NONE);
         List<Topic> found = new ArrayList<>();
         int[] visited = {0};
@@ -278,7 +282,7 @@ public final class Keeper {
         } else if (needsSecuring) {
             losses.add(topic);
         }
-        RewritePlan.Scope scope = scopeFor(topic, isInCut || followsLoss);
+        RewritePlan.Scope scope = scopeFor(topic, isInCut && !followsLoss, followsLoss);
         CompactionState compaction = compactionOf(topic);
         boolean isCharged = scope == RewritePlan.Scope.CHANGES && compaction != null && compaction.needsBudget();
         RewritePlan plan = new RewritePlan(
@@ -298,12 +302,14 @@ public final class Keeper {
         });
     }
 
-    private RewritePlan.Scope scopeFor(Topic topic, boolean mustMove) {
-        if (state.log.isOutOfSpace()) {
+    private RewritePlan.Scope scopeFor(Topic topic, boolean isInCut, boolean followsLoss) {
+        // What can't be read may be only a neighbour of what must move.
+        if (state.log.isOutOfSpace() || (isInCut && failures.keepsFailing(topic.hash()))) {
             return RewritePlan.Scope.CUT;
         }
         CompactionState compaction = compactionOf(topic);
-        return mustMove
+        return isInCut
+                        || followsLoss
                         || compaction == null
                         || compaction.hasDoubled(settings.rewrites().leastDirtyBytes())
                 ? RewritePlan.Scope.TIDY
@@ -343,6 +349,9 @@ public final class Keeper {
             sweep.lookAgain(topic.hash());
         } else {
             failures.add(topic, bytesWritten, failure, environment.clock().nanos());
+            if (failures.keepsFailing(topic.hash())) {
+                sweep.noteStuck(topic);
+            }
         }
     }
 

@@ -12,6 +12,7 @@ import io.cleave.core.table.Table;
 import io.cleave.core.topic.KeptView;
 import io.cleave.core.topic.Topic;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -52,6 +53,7 @@ final class RoundSweep {
     private final List<LocalPartition> scanned = new ArrayList<>();
     private final NavigableSet<Long> open = new TreeSet<>();
     private final Set<Long> toCheck = new LinkedHashSet<>();
+    private final Map<Long, List<Long>> stuckIn = new HashMap<>();
     private List<HashRange> swept = List.of();
     private boolean hasMetKeptRecords;
     private boolean isChecking;
@@ -111,6 +113,30 @@ final class RoundSweep {
         if (open.contains(hash)) {
             toCheck.add(hash);
         }
+    }
+
+    /** For a topic whose rewrites keep failing. */
+    void noteStuck(Topic topic) {
+        long hash = topic.hash();
+        if (open.contains(hash) && topic.equals(state.served(hash))) {
+            // It may need nothing of this cut, and its next pass would keep that from being seen.
+            toCheck.add(hash);
+            KeptView view = topic.keptView();
+            state.log.afterDurable(() -> rewrites.lane.execute(() -> {
+                var unused = StuckLogs.of(view, table.rounds().cut(), environment.logs())
+                        .thenAcceptAsync(logs -> stuckIn.put(hash, logs), environment.mailbox());
+            }));
+        }
+    }
+
+    /** The logs without which it could get further. */
+    List<Long> stuckIn() {
+        stuckIn.keySet().retainAll(open);
+        return stuckIn.values().stream()
+                .flatMap(List::stream)
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     /** Says whether it has more to do at once. */

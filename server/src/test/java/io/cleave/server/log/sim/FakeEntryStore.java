@@ -227,7 +227,8 @@ final class FakeEntryStore implements Entries {
 
     private void write(byte[] bytes) {
         ByteBuf entry = Unpooled.wrappedBuffer(bytes);
-        FakeDisk.Frame frame = new FakeDisk.Frame(Envelope.ledgerOf(entry), Envelope.idOf(entry), bytes, world.now(), disk.blockBytes);
+        FakeDisk.Frame frame =
+                new FakeDisk.Frame(Envelope.ledgerOf(entry), Envelope.idOf(entry), bytes, world.now(), disk.blockBytes);
         disk.write(frame);
         audit.stored(disk, frame);
     }

@@ -1,9 +1,9 @@
 package io.cleave.server.log.builtin.space;
 
-import io.cleave.core.table.FormatLevel;
-import io.cleave.core.log.DiskUsage;
 import com.google.common.collect.Sets;
+import io.cleave.core.log.DiskUsage;
 import io.cleave.core.protocol.Control;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.bookie.DistrustingBookie;
 import io.cleave.server.log.builtin.bookie.LocalBookie;
@@ -23,7 +23,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;

@@ -1,10 +1,9 @@
 package io.cleave.server.log.builtin.space;
 
-import io.cleave.server.log.builtin.disk.DamageException;
 import com.google.common.collect.Sets;
-import java.util.ArrayList;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.bookie.DistrustingBookie;
+import io.cleave.server.log.builtin.disk.DamageException;
 import io.cleave.server.log.builtin.disk.Entries;
 import io.cleave.server.log.builtin.disk.FileId;
 import io.cleave.server.log.builtin.disk.Stretch;
@@ -16,6 +15,7 @@ import io.cleave.server.log.chain.Rotation;
 import io.cleave.server.log.time.Scheduler;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -106,8 +106,7 @@ final class SurplusCopies {
     }
 
     /** Deletes the files that forgotten copies have left empty, and those that are partly unused once it has stored the rest again. */
-    void freeFiles(ChainLookup lookup)
-            throws IOException, InterruptedException, ExecutionException, TimeoutException {
+    void freeFiles(ChainLookup lookup) throws IOException, InterruptedException, ExecutionException, TimeoutException {
         Set<Long> held = store.ledgers();
         Map<FileId, Long> sizes = store.fileSizes();
         for (Map.Entry<FileId, Set<Long>> file :
@@ -117,7 +116,8 @@ final class SurplusCopies {
             }
             List<Stretch> left = store.stretchesIn(file.getKey(), Integer.MAX_VALUE);
             if (left.isEmpty()
-                    || (isWorthPacking(left, sizes.getOrDefault(file.getKey(), 0L), file.getValue(), lookup) && pack(file.getKey()))) {
+                    || (isWorthPacking(left, sizes.getOrDefault(file.getKey(), 0L), file.getValue(), lookup)
+                            && pack(file.getKey()))) {
                 store.delete(file.getKey());
             }
         }
