@@ -16,7 +16,7 @@ and a file goes only when all of its ledgers have. Moving a random quarter of th
 | Punching holes in the files | Every check of a file for damage would have to learn about holes. |
 | **The giver moves all the ledgers of one file, and then of the one before** | Chosen. Neighbouring files share ledgers, so only those at the ends of the stretch stay partly used. |
 
-Only the last was built.
+Only the last was built at first. After faults it frees too little, so [a nearly full disk now also rewrites files](bugs/new-disks-fill-with-duplicates.md#with-faults).
 
 ## The design
 

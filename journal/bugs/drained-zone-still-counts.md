@@ -10,4 +10,4 @@ Status: fixed.
 
 **Fix.** It leaves them out too, and so says `in 2 zones, too few to lose one`. The drain isn't refused, since the manual gives it as the way to give up a zone.
 
-**Tests.** Only the script of independent testing shows it.
+**Test.** `StatusCommandTest`.

@@ -14,4 +14,16 @@ Status: fixed.
 
 **Cost.** The topic isn't compacted until its operator decides.
 
-A record whose disks are only away still holds expiry, until they return or are given up. Leaving just its log out of the cut was considered. But the topic's later records can't be archived past it, and they pin the live logs, whose entries share every file.
+## A record whose disks are only away
+
+That still held every log, since a round is released as a whole. An owner whose rewrite keeps failing now names the logs in the way, and the lease holder begins a round without them.
+Owners sweep for that cut as for any other, so a wrong name deletes nothing. Such a rewrite also copies only what lies in the cut, so a topic's tail can move on past a segment that can't be read.
+
+**Test.** `UnreadableRecordTest`.
+
+**Cost.** Each round first waits 10 s for those logs.
+
+**What is left.** A log loses only its front, so all its later ledgers stay too, with the files that they share. If the record is in the tail, or the catalogue is away, so do the logs of the topic's later records.
+If a node of the index is away that leads into several logs, nobody knows which those are, so no cut can be cleared. Deleting on a guess there could lose records that are only away.
+
+Known issue: a kept record whose three disks are away holds expiry back in the logs that have its topic's records.

@@ -14,4 +14,16 @@ Status: partly fixed.
 
 **Cost.** Each pass still reads the whole partition, so it waits a second for each 16 MB. Catalogues grow until the next round.
 
-Simply removing the wait would let a few small appends fill the disks with copies. Scattered changes still could, so `PassBudget` brings the wait back on a node whose passes write over 256 KB/s, and the node logs that. The setting is then missed.
+Simply removing the wait would let a few small appends fill the disks with copies. Scattered changes still could, so `PassBudget` brings the wait back on a node whose passes write too much.
+
+That budget was 256 KB/s however large the disks were, and only the node's log said when it ran out. It now grows with the disk's spare room and with a shorter reclaim age, and the status reports a miss.
+A terabyte that is half full, with a reclaim age of a day, allows a burst of 26 GiB and as much again each day. `PassBudgetTest` checks that, and that passes leave half of the spare room.
+
+**What is left,** and what was considered for it. None of these was built.
+
+| option | why not |
+| --- | --- |
+| No budget until a disk is nearly full | The copies stay for the reclaim age, and take the room that was planned for appends. Under a size limit they push other topics' records out. |
+| Slowing the topic's producers down | At 64 KiB for each changed key, a working program would be left with four records a second. |
+| Listing the replaced records in the catalogue, and leaving them out on each read | It would end the copying. But every fetch of such a block would have to decompress and compress it again, on threads that serve all clients. |
+| An index of keys, so that a pass needn't read the partition | It takes memory or writes for every key of every topic. Without it, the second for each 16 MB stays. |

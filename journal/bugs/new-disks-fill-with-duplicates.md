@@ -14,4 +14,18 @@ Status: fixed.
 
 **Cost.** Disks under about 400 GB get more ledgers and checkpoints, and those under 8 GiB have no full files to reuse. Large ledgers from before stay where they are.
 
-**What is left.** In two of three runs with kills, three full disks of 400 MiB and three new ones ended at 170 to 245 MiB each, so the status still called two or three nearly full. That seems more than was written, perhaps because of files whose ledgers had moved only in part. The cause wasn't found.
+## With faults
+
+In two of three runs with kills, three full disks of 400 MiB and three new ones still ended at 170 to 245 MiB each, and the status never became healthy.
+
+`GrowthSimulationTest` plays that, and demands that no disk stays nearly full. It failed for 12 seeds of 30. The disks held up to 395 MiB of 288 that were written, and in other seeds one had 83 MiB beside five with under 50.
+
+| cause | fix |
+| --- | --- |
+| Copies that repair had made again elsewhere, and those of a move that a kill interrupted, were deleted only by a giver with an order. | A disk that is filling deletes them by itself (`SurplusCopies`), with the same proof as after a move. |
+| A file was freed only if all its ledgers could go to one taker. After repairs, nearly every file has a ledger that the taker holds already. | A nearly full disk moves those that can go, and stores the rest of the file again once an eighth is unused. |
+| No disk took anything once it had four fifths of its share, surplus included. | A nearly full disk may give to any that isn't, up to half of what would make that one nearly full too. |
+
+**A wrong step.** Packing first wrote all files' remains into one. In one seed of 100 that file was the whole disk, so no move could make an eighth of it unused. Each packed file now ends at once, and 130 seeds passed.
+
+**Cost.** Packing copies up to seven bytes for each that it frees, and doesn't keep to repair's pace. As after a move, the new file stays for a reclaim age. A returning disk that is filling no longer keeps a fourth copy.

@@ -14,4 +14,8 @@ Status: partly fixed.
 
 **Cost.** Kept records are copied about a third more often at the limit. A new lease holder must see two backups before it knows their pace.
 
-**What is left.** That run writes three times the limit between two backups, and still reached 607 MiB. A log loses only its front, and the newest backup needs its checkpoint to find the kept record, so one interval's writes must stay. The second interval could be saved by sweeping for the next round while one waits. That wasn't built.
+**The second interval.** That run writes three times the limit between two backups, and still reached 607 MiB, since each backup freed only what the limit had wanted at the one before.
+Longer rounds are now swept while a backup is awaited, and it releases the longest cut that was swept before it (`SweptCuts`). `RoundsTest.aBackupFreesAll…` was expected to fail and now passes, and
+`aBackupFreesNothing…` checks that nothing goes early. It costs two commits every 2 s at most, while the limit wants more.
+
+**What is left.** A log loses only its front, and the newest backup needs the kept record where it lay then, so what is written between two backups must stay. Keeping the limit too would make that backup lose the record.

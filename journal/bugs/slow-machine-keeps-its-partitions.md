@@ -1,17 +1,23 @@
 # A machine that is slow but still heard keeps its partitions
 
-Status: open.
+Status: partly fixed.
 
 **Found by** the developers, in [a run of 400 nodes](../runs-at-scale.md). Two hosts lost over half of their cores to others, and the worst wait was 13.6 s. That cause is inferred.
 
-**Cause.** Only silence and a stalled log make the lease holder act.
+**Cause.** Only silence and a stalled log made the lease holder act.
 
-**What was tried.** A machine whose heartbeats had come late ten times in a row counted as retiring, so that its partitions were drained. Among scripted nodes that did empty a slow machine.
-But a hot owner's heartbeats are late too. When the lateness followed one partition, the rule chased it round the cluster: it moved 46 times in five minutes, and took everything else on each machine along, in 2,234 commits.
-That is worse than the bug, so it was undone. Slow writes to the log are as ambiguous a sign.
+**A first attempt** drained any machine whose heartbeats had come late ten times in a row. But a hot owner's heartbeats are late too. When the lateness followed one partition, the rule chased it round the cluster:
+it moved 46 times in five minutes, and took everything else on each machine along, in 2,234 commits.
 
-**What is left to try.** Nodes could report the CPU time that their host takes from them, which their own load doesn't raise. Testing that needs virtual machines.
+**Fix.** `SlowMachines` empties a machine after 30 s of lateness, unless its partitions may be the cause. It leaves one with over twice the others' load alone. If the lateness follows the partitions that it moved, both machines are excused.
+Excusing only the second didn't suffice: the rebalancer gave the partition back, and it moved seven times in 15 minutes. It now moves twice at most.
+A failover or a drain that is under way gets the slow machine back, since it may need that memory.
 
-**Test.** `MachineHealthTest.aMachineThatIsSlowButStillHeardLosesItsPartitions`, which is expected to fail.
+**Tests.** `MachineHealthTest`, for a slow machine, a partition that slows each owner down, and the excuses.
 
-Known issue: nothing moves partitions off a machine that is slow but still heard, so their requests can wait for seconds. Nothing is lost. Drain or stop its nodes.
+**Cost.** A machine that is slow only under load is emptied and filled again, at intervals that double up to about an hour. A new lease holder starts afresh.
+
+**What is left.** A machine that is both slow and hot looks like one that is only hot. Nodes could report the CPU time that their host takes from them, which their own load doesn't raise, but testing that needs virtual machines.
+Nobody knows whether the heartbeats in that run were late enough for this rule.
+
+Known issue: a slow machine keeps its partitions if it also has over twice the others' load, or if its heartbeats are on time.

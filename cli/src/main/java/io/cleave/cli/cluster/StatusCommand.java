@@ -56,7 +56,7 @@ public final class StatusCommand implements Callable<Integer> {
         return machines < MACHINES_FOR_COPIES ? ". With fewer than three machines, losing one can lose records" : "";
     }
 
-    private static String zones(List<NodeView> live) {
+    static String zones(List<NodeView> live) {
         long zones = live.stream()
                 .filter(node -> !node.draining())
                 .map(NodeView::zone)

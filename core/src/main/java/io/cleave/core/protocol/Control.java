@@ -153,7 +153,7 @@ public sealed interface Control extends Message {
         public static final long REPEATED_EVERY_MS = 1000;
     }
 
-    /** The answer to {@link Shed} of a node that has no file left whose ledgers could all go there. */
+    /** The answer to {@link Shed} of a node that can't free a file by moving ledgers there. */
     record NothingToShed(int giver, int taker) implements Control {}
 
     /** Tells an owner that the commit after this version may change the cluster's retention. */

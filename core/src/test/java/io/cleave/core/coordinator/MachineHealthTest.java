@@ -2,6 +2,7 @@ package io.cleave.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
@@ -44,6 +45,18 @@ class MachineHealthTest {
     }
 
     @Test
+    void soDoesOneThatIsAlsoHot() {
+        stage.heat.put(0L, 40_000.0);
+        List.of(0, 3).forEach(node -> stage.nodes.get(node).heartbeatMs = 400);
+        long hash = stage.partition(0).range().first();
+        stage.run(120_000);
+
+        KnownBug.stillShows(
+                "slow-machine-keeps-its-partitions",
+                () -> assertThat(stage.table.partitionOf(hash).owner().node()).isNotIn(0, 3));
+    }
+
+    @Test
     void aPartitionThatSlowsEachOwnerDownIsNotChasedRoundTheCluster() {
         long hash = stage.ownedBy(0).get(0).range().first();
         List<String> machines = new ArrayList<>();
@@ -64,16 +77,9 @@ class MachineHealthTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"it is hot", "others are slow too", "only one of its nodes is"})
-    void aLateMachineKeepsItsPartitionsIf(String excuse) {
-        switch (excuse) {
-            case "it is hot" -> {
-                stage.heat.put(0L, 40_000.0);
-                List.of(0, 3).forEach(node -> stage.nodes.get(node).heartbeatMs = 400);
-            }
-            case "others are slow too" -> stage.nodes.forEach(node -> node.heartbeatMs = 400);
-            default -> stage.nodes.get(0).heartbeatMs = 400;
-        }
+    @ValueSource(ints = {1, 6})
+    void nothingMovesIfOneNodeOfAMachineIsLateOrAllMachinesAre(int lateNodes) {
+        stage.nodes.subList(0, lateNodes).forEach(node -> node.heartbeatMs = 400);
         List<Partition> owned = stage.ownedBy(3);
         stage.run(120_000);
 

@@ -3,6 +3,7 @@ package io.cleave.core.sim;
 import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.topic.settings.TopicSetting;
 import java.time.Duration;
 import java.util.List;
@@ -37,6 +38,9 @@ class UnreadableRecordTest {
             written.forEach((logId, end) -> assertThat(logs.expiry.firstKept(logId) >= end)
                     .as("whether log %d has expired", logId)
                     .isEqualTo(logId != away && (wereArchived || logId != ofTail)));
+            KnownBug.stillShows(
+                    "lost-record-stops-all-expiry",
+                    () -> assertThat(holdUps(s)).noneMatch(words -> words.contains("disks may fill")));
             assertThat(holdUps(s)).singleElement().asString().contains("topic slow");
             assertThat(topic.countRecords()).isEqualTo(2);
 

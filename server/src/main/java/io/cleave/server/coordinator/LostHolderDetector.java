@@ -6,7 +6,7 @@ import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Table;
 import io.cleave.core.table.Zones;
-import io.cleave.server.peer.Peers;
+import io.cleave.server.peer.MachineProbes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -48,13 +48,13 @@ final class LostHolderDetector {
 
     private record Loss(long fence, List<Address> silentPeers) {}
 
-    private final Peers peers;
+    private final MachineProbes peers;
     private final Supplier<Table> tables;
     private final LongConsumer ifLost;
     private volatile Loss last = new Loss(0, List.of());
 
     /** @param ifLost takes the lost holder's fence */
-    LostHolderDetector(Peers peers, Supplier<Table> tables, LongConsumer ifLost) {
+    LostHolderDetector(MachineProbes peers, Supplier<Table> tables, LongConsumer ifLost) {
         this.peers = peers;
         this.tables = tables;
         this.ifLost = ifLost;

@@ -39,7 +39,7 @@ import java.util.function.Predicate;
  * Carries messages between processes, on one I/O thread. A connection is made for the first message to a peer, carries
  * messages one way, and is dropped when idle or dead. Nothing is ever resent: the state machines repeat themselves.
  */
-public final class Peers implements Network, AutoCloseable {
+public final class Peers implements Network, MachineProbes, AutoCloseable {
 
     /** The sender hangs up first, so that no message is sent into a connection that the other end is closing. */
     private static final Duration SENDER_IDLE = Duration.ofSeconds(60);
@@ -96,6 +96,7 @@ public final class Peers implements Network, AutoCloseable {
         }
     }
 
+    @Override
     public Address self() {
         return self;
     }
@@ -134,6 +135,7 @@ public final class Peers implements Network, AutoCloseable {
      *
      * @param ifLost runs on the I/O thread when a connection that was open has closed or timed out
      */
+    @Override
     public void watch(Address peer, Runnable ifLost) {
         withLink(
                 peer,
@@ -144,6 +146,7 @@ public final class Peers implements Network, AutoCloseable {
     }
 
     /** Looks once. The task runs on the I/O thread, if the peer's machine has taken nothing of an open connection for so long. */
+    @Override
     public void ifSilentFor(Address peer, Duration time, Runnable task) {
         withLink(peer, link -> {
             if (link.isUnacknowledgedFor(time)) {
@@ -156,6 +159,7 @@ public final class Peers implements Network, AutoCloseable {
      * Whether the peer's machine accepts or refuses a new connection, as it does even for a frozen process. The answer comes
      * on the I/O thread.
      */
+    @Override
     public CompletableFuture<Boolean> machineAnswers(Address peer) {
         CompletableFuture<Boolean> answers = new CompletableFuture<>();
         if (!thread.isShuttingDown()) {

@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
  * go first, since the oldest will soon expire.
  *
  * <p>After faults, every file may have a ledger that the other disk holds already. A nearly full disk then moves those that can go,
- * and packs the rest. It also deletes its {@link SurplusCopies} without being asked.
+ * and packs the rest. A disk that is filling also deletes its {@link SurplusCopies} without being asked.
  */
 public final class DiskShedder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DiskShedder.class);
@@ -127,7 +127,10 @@ public final class DiskShedder implements AutoCloseable {
     private void tidyIfDue() throws InterruptedException {
         Table table = tables.get();
         long gapNanos = Math.max(LEAST_TIDYING_GAP_NANOS, table.members().size() * TIDYING_GAP_NANOS_PER_MEMBER);
-        if (isPressed() && table.formatLevel() >= FormatLevel.THIRD && scheduler.nanos() - tidiedAtNanos >= gapNanos) {
+        DiskUsage disk = bookie.space().usage();
+        // Somewhat before it is nearly full, since another disk that is may need the room.
+        boolean wantsRoom = disk.level() != DiskUsage.Level.OK || disk.spareBytes() < disk.recordBytes() / 4;
+        if (wantsRoom && table.formatLevel() >= FormatLevel.THIRD && scheduler.nanos() - tidiedAtNanos >= gapNanos) {
             try {
                 ChainLookup lookup = newLookup();
                 surplus.forgetAbandoned(lookup, table);
