@@ -17,7 +17,7 @@ Status: partly fixed.
 Simply removing the wait would let a few small appends fill the disks with copies. Scattered changes still could, so `PassBudget` brings the wait back on a node whose passes write too much.
 
 That budget was 256 KB/s however large the disks were, and only the node's log said when it ran out. It now grows with the disk's spare room and with a shorter reclaim age, and the status reports a miss.
-A terabyte that is half full, with a reclaim age of a day, allows a burst of 26 GiB and as much again each day. `PassBudgetTest` checks that, and that passes leave half of the spare room.
+A terabyte that is half full, with a reclaim age of a day, allows a burst of 27 GiB and as much again each day. `PassBudgetTest` checks that, and that passes leave half of the spare room.
 
 **What is left,** and what was considered for it. None of these was built.
 

@@ -18,7 +18,7 @@ Status: fixed.
 
 In two of three runs with kills, three full disks of 400 MiB and three new ones still ended at 170 to 245 MiB each, and the status never became healthy.
 
-`GrowthSimulationTest` plays that, and demands that no disk stays nearly full. It failed for 12 seeds of 30. The disks held up to 395 MiB of 288 that were written, and in other seeds one had 83 MiB beside five with under 50.
+`GrowthSimulationTest` plays that, and demands that no disk stays nearly full. It failed for 12 seeds of 30. The disks held up to 395 MiB of about 290 that were written, and in other seeds one had 83 MiB beside five with under 50.
 
 | cause | fix |
 | --- | --- |

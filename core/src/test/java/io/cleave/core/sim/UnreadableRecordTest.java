@@ -8,6 +8,7 @@ import io.cleave.core.topic.settings.TopicSetting;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,12 +36,15 @@ class UnreadableRecordTest {
             Map<Long, Long> written = logs.durableEnds();
             s.world.runFor(80 * SECOND);
 
+            if (!wereArchived) {
+                long endOfTail = Objects.requireNonNull(written.remove(ofTail));
+                KnownBug.stillShows(
+                        "lost-record-stops-all-expiry",
+                        () -> assertThat(logs.expiry.firstKept(ofTail)).isGreaterThanOrEqualTo(endOfTail));
+            }
             written.forEach((logId, end) -> assertThat(logs.expiry.firstKept(logId) >= end)
                     .as("whether log %d has expired", logId)
-                    .isEqualTo(logId != away && (wereArchived || logId != ofTail)));
-            KnownBug.stillShows(
-                    "lost-record-stops-all-expiry",
-                    () -> assertThat(holdUps(s)).noneMatch(words -> words.contains("disks may fill")));
+                    .isEqualTo(logId != away));
             assertThat(holdUps(s)).singleElement().asString().contains("topic slow");
             assertThat(topic.countRecords()).isEqualTo(2);
 
