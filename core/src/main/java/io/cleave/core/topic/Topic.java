@@ -363,6 +363,10 @@ public final class Topic implements RingItem {
         if (countersIfAny() != null) {
             counters().configure(settings, newSettings);
         }
+        if (!settings.hasOwnRetention() && newSettings.hasOwnRetention()) {
+            // They were counted for the cluster's retention. A topic's own runs from when it is first given.
+            ages = null;
+        }
         settings = newSettings;
     }
 

@@ -42,7 +42,7 @@ public final class TopicRetention {
 
     /** For a topic whose records have so far aged with their logs. It must then be written whole. */
     public static void takeOverAges(Topic topic, RecordAges ages) {
-        if (topic.ages == null && topic.mayHaveRecords()) {
+        if (topic.ages == null && topic.mayHaveRecords() && !topic.settings.hasOwnRetention()) {
             topic.ages = ages;
         }
     }

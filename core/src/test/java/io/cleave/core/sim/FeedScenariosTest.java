@@ -14,6 +14,7 @@ import io.cleave.core.protocol.Fed;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.table.Retention;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.KeptView;
@@ -452,6 +453,22 @@ class FeedScenariosTest {
             assertThat(feed).as("once its receipts have arrived").isNotInstanceOf(KeptView.class);
             // Only a member that has been fed to its end can be deleted at once.
             assertThat(f.s.delete(f.owner, f.member.topic())).isEqualTo(Outcome.OK);
+        });
+    }
+
+    @Test
+    void aFeedsLeftoverArchiveCountsAsKeptUnderASizeLimit() {
+        Family.run(f -> {
+            f.s.cluster.fakeLogs().expiry.start(f.s.cluster, Duration.ofHours(1));
+            f.s.ask(new OperatorRequest.SetRetention(null, null, 1000L, false, "operator"));
+            f.append();
+            f.s.world.runFor(8 * SECOND);
+            assertThat(f.s.delete(f.owner, f.member.topic())).isEqualTo(Outcome.OK);
+
+            f.s.ask(new OperatorRequest.SetRetention(null, 1L << 30, Retention.AUTOMATIC, true, "operator"));
+            f.s.world.runFor(4 * SECOND);
+
+            assertThat(f.s.cluster.leader().overview().expiry().keptBytes()).isPositive();
         });
     }
 

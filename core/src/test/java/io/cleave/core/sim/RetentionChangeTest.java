@@ -103,6 +103,21 @@ class RetentionChangeTest {
     }
 
     @Test
+    void aTopicsFirstRetentionRunsFromThenOnUnderAReclaimAgeToo() {
+        Scenario.idle(s -> {
+            s.cluster.fakeLogs().expiry.start(s.cluster, Duration.ofSeconds(64));
+            s.ask(new SetRetention(null, null, 32_000L, false, "operator"));
+            append(s);
+            s.world.runFor(20 * SECOND);
+
+            new ScriptedKeptTopic(s, TOPIC.topic()).configure(Map.of(TopicSetting.RETENTION_MS, 10_000L));
+
+            assertThat(startAfter(9, s)).isZero();
+            assertThat(startAfter(5, s)).isOne();
+        });
+    }
+
+    @Test
     void onlyTheOperatorCanDoWithoutAnOwnersAnswer() {
         Scenario.idle(s -> {
             append(s);

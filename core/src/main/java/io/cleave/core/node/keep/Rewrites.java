@@ -20,7 +20,6 @@ import io.cleave.core.topic.LossCut;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicRetention;
 import io.cleave.core.topic.settings.RecordAges;
-import io.cleave.core.topic.settings.TopicSetting;
 import io.cleave.core.topic.settings.TopicSettings;
 import java.util.HashSet;
 import java.util.Map;
@@ -159,7 +158,7 @@ final class Rewrites {
         /** For a topic that has gone by the cluster's retention. One with a retention of its own is counting already. */
         CompletableFuture<Void> findAges(RewritePlan plan) {
             if (archive != null
-                    || settings.values().containsKey(TopicSetting.RETENTION_MS)
+                    || settings.hasOwnRetention()
                     || settings.retentionMs(clusterRetentionMs) != clusterRetentionMs) {
                 return CompletableFuture.completedFuture(null);
             }

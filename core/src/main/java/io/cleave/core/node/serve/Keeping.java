@@ -41,9 +41,11 @@ public final class Keeping {
         return mustKeep(topic.settings()) || stalledFeeds.include(topic);
     }
 
-    /** A feed that is kept only for its receipts outlives no retention, so neither a backup nor the size limit need heed it. */
+    /** A feed that is kept only for its receipts outlives no retention, so a backup needn't heed it. But it does outlive a size limit. */
     public boolean mayBeKeptForReaders(Topic topic) {
-        return !topic.settings().isFeed() || mustKeep(topic.settings());
+        return !topic.settings().isFeed()
+                || mustKeep(topic.settings())
+                || state.table().retention().limitsSize();
     }
 
     public RewritePlan.Standing standingOf(Topic topic) {

@@ -13,7 +13,6 @@ import io.cleave.core.topic.SizeSearch;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicRetention;
 import io.cleave.core.topic.TopicStateResult;
-import io.cleave.core.topic.settings.TopicSetting;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -97,8 +96,7 @@ public final class TopicTrimmer {
             state.unfed.enrol(topic);
         }
         if (mayWrite
-                && (!store.keeping.retentionMayHaveChanged()
-                        || topic.settings().values().containsKey(TopicSetting.RETENTION_MS))
+                && (!store.keeping.retentionMayHaveChanged() || topic.settings().hasOwnRetention())
                 && TopicRetention.apply(topic, state.table().retention().ageMs(), nowNanos, wallMillis)
                 && (!state.log.isOutOfSpace() || topic.start() > start)) {
             long loggedBefore = store.bytesLogged();

@@ -118,6 +118,10 @@ public record TopicSettings(
         return Long.valueOf(SizeLimit.AMBIGUOUS).equals(values.get(TopicSetting.RETENTION_BYTES));
     }
 
+    public boolean hasOwnRetention() {
+        return values.containsKey(TopicSetting.RETENTION_MS);
+    }
+
     public boolean compacts() {
         return CleanupPolicy.compacts(valueOf(TopicSetting.CLEANUP_POLICY));
     }

@@ -12,6 +12,7 @@ import io.cleave.core.table.Table;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.retention.CopyReport;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -79,6 +80,25 @@ final class ZoneLoss {
         startAndServe(firstReturnsFirst ? first : second);
         startAndServe(firstReturnsFirst ? second : first);
         await("the zones have their copies back", this::isSpread);
+    }
+
+    /** Two zones are evicted, and the third one's nodes restart in turn. The second zone's return must be enough. */
+    void runWithRestartsInTheLastZone() {
+        List<Machine> first = loseAZone();
+        List<Machine> last = new ArrayList<>(logs.machines());
+        last.removeAll(first);
+        List<Machine> second = machinesOf(RealLogs.zoneOf(world.any(last).host.machine()));
+        last.removeAll(second);
+        crashUnderTraffic(second);
+        world.runFor(20 * World.SECOND);
+        for (Machine machine : last) {
+            machine.host.crash();
+            machine.host.start();
+            world.runFor(5 * World.SECOND);
+        }
+        last.forEach(machine -> machine.host.crash());
+        last.addAll(second);
+        startAndServe(last);
     }
 
     private void crashUnderTraffic(List<Machine> machines) {

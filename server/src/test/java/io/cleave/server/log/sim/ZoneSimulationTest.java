@@ -23,4 +23,9 @@ class ZoneSimulationTest {
     void restartsNeedNoThirdZoneAndOneOfTwoLostZonesIsEnough() throws IOException {
         Seeds.runAll(20, REPLAY + "restarts*", (seed, trace) -> new ZoneLoss(seed, trace).runWithFurtherFaults());
     }
+
+    @Test
+    void logsThatBeganWithTwoZonesDownNeedOnlyOneOfThem() throws IOException {
+        Seeds.runAll(8, REPLAY + "logs*", (seed, trace) -> new ZoneLoss(seed, trace).runWithRestartsInTheLastZone());
+    }
 }

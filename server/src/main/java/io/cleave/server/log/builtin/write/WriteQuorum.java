@@ -75,11 +75,11 @@ final class WriteQuorum {
     }
 
     Envelope.Watermarks stamp() {
-        long everywhere = Long.MAX_VALUE;
+        long durable = durable();
+        long everywhere = durable;
         for (ReplicaWriter replica : replicas) {
             everywhere = Math.min(everywhere, replica.whole());
         }
-        long durable = durable();
         return durable == 0 ? Envelope.Watermarks.NOTHING_YET : new Envelope.Watermarks(durable, everywhere);
     }
 
