@@ -40,7 +40,7 @@ import org.junit.jupiter.api.Test;
 
 /** The turns of a feed's life that random faults seldom reach. The member and the feed are on different nodes. */
 class FeedScenariosTest {
-    private static final class Family {
+    static final class Family {
         final Scenario s;
         final FeedClients clients;
         final NodeHost feedsOwner;
@@ -453,22 +453,6 @@ class FeedScenariosTest {
             assertThat(feed).as("once its receipts have arrived").isNotInstanceOf(KeptView.class);
             // Only a member that has been fed to its end can be deleted at once.
             assertThat(f.s.delete(f.owner, f.member.topic())).isEqualTo(Outcome.OK);
-        });
-    }
-
-    @Test
-    void aFeedsLeftoverArchiveCountsAsKeptUnderASizeLimit() {
-        Family.run(f -> {
-            f.s.cluster.fakeLogs().expiry.start(f.s.cluster, Duration.ofHours(1));
-            f.s.ask(new OperatorRequest.SetRetention(null, null, 1000L, false, "operator"));
-            f.append();
-            f.s.world.runFor(8 * SECOND);
-            assertThat(f.s.delete(f.owner, f.member.topic())).isEqualTo(Outcome.OK);
-
-            f.s.ask(new OperatorRequest.SetRetention(null, 1L << 30, Retention.AUTOMATIC, true, "operator"));
-            f.s.world.runFor(4 * SECOND);
-
-            assertThat(f.s.cluster.leader().overview().expiry().keptBytes()).isPositive();
         });
     }
 

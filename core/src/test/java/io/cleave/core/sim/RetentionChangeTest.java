@@ -118,6 +118,22 @@ class RetentionChangeTest {
     }
 
     @Test
+    void aFeedsLeftoverArchiveCountsAsKeptUnderASizeLimit() {
+        FeedScenariosTest.Family.run(f -> {
+            f.s.cluster.fakeLogs().expiry.start(f.s.cluster, Duration.ofHours(1));
+            f.s.ask(new SetRetention(null, null, 1000L, false, "operator"));
+            f.append();
+            f.s.world.runFor(8 * SECOND);
+            assertThat(f.s.delete(f.owner, f.member.topic())).isEqualTo(Outcome.OK);
+
+            f.s.ask(new SetRetention(null, 1L << 30, Retention.AUTOMATIC, true, "operator"));
+            f.s.world.runFor(4 * SECOND);
+
+            assertThat(f.s.cluster.leader().overview().expiry().keptBytes()).isPositive();
+        });
+    }
+
+    @Test
     void onlyTheOperatorCanDoWithoutAnOwnersAnswer() {
         Scenario.idle(s -> {
             append(s);

@@ -1,5 +1,7 @@
 package io.cleave.server.log.sim;
 
+import io.cleave.core.sim.Nemesis;
+import java.util.Objects;
 import io.cleave.core.coordinator.state.CoordinatorSettings;
 import io.cleave.core.node.state.NodeSettings;
 import io.cleave.core.sim.Cluster;
@@ -28,11 +30,15 @@ final class ZoneLoss {
     private final Cluster cluster;
 
     ZoneLoss(long seed, @Nullable Consumer<String> trace) {
+        this(seed, trace, 6, 9);
+    }
+
+    ZoneLoss(long seed, @Nullable Consumer<String> trace, int fewestNodes, int mostNodes) {
         world = new World(seed, trace);
-        int nodes = world.random.nextInt(6, 10);
+        int nodes = world.random.nextInt(fewestNodes, mostNodes + 1);
         ClusterShape shape = new ClusterShape(
                 nodes,
-                world.random.nextInt(6, nodes + 1),
+                world.random.nextInt(fewestNodes, nodes + 1),
                 2,
                 nodes,
                 20,
@@ -82,23 +88,21 @@ final class ZoneLoss {
         await("the zones have their copies back", this::isSpread);
     }
 
-    /** Two zones are evicted, and the third one's nodes restart in turn. The second zone's return must be enough. */
+    /** For four nodes. Two zones are evicted, and the third one's nodes restart in turn. The second zone's return must be enough. */
     void runWithRestartsInTheLastZone() {
-        List<Machine> first = loseAZone();
-        List<Machine> last = new ArrayList<>(logs.machines());
-        last.removeAll(first);
-        List<Machine> second = machinesOf(RealLogs.zoneOf(world.any(last).host.machine()));
-        last.removeAll(second);
-        crashUnderTraffic(second);
-        world.runFor(20 * World.SECOND);
-        for (Machine machine : last) {
-            machine.host.crash();
-            machine.host.start();
+        spreadOverZones();
+        List<Machine> machines = logs.machines();
+        for (int node : List.of(2, 1)) {
+            cluster.settleAndReadBack();
             world.runFor(5 * World.SECOND);
+            cluster.nemesis.strike(Nemesis.Fault.KILL, machines.get(node).host, 100 * BOUND);
+            await("it is evicted", () -> !Objects.requireNonNull(cluster.store.table().member(node)).live());
         }
-        last.forEach(machine -> machine.host.crash());
-        last.addAll(second);
-        startAndServe(last);
+        for (int node : List.of(3, 0)) {
+            cluster.nemesis.strike(Nemesis.Fault.KILL, machines.get(node).host, World.SECOND);
+            world.runFor(12 * World.SECOND);
+        }
+        startAndServe(List.of(machines.get(1)));
     }
 
     private void crashUnderTraffic(List<Machine> machines) {
@@ -116,7 +120,7 @@ final class ZoneLoss {
         cluster.settleAndReadBack();
     }
 
-    private List<Machine> loseAZone() {
+    private void spreadOverZones() {
         await("the ring is dealt out", cluster::isAtRest);
         cluster.traffic.touchAll();
         await("the first appends are acknowledged", cluster.traffic::isDrained);
@@ -124,7 +128,10 @@ final class ZoneLoss {
         cluster.restartEverything();
         cluster.audit.expectCalmFrom(Long.MAX_VALUE);
         await("the old ledgers are spread", this::isSpread);
+    }
 
+    private List<Machine> loseAZone() {
+        spreadOverZones();
         List<Machine> zone = machinesOf("zone" + world.random.nextInt(3));
         loseUnderTraffic(zone);
         cluster.settleAndReadBack();

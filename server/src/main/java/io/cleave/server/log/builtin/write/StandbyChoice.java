@@ -1,5 +1,7 @@
 package io.cleave.server.log.builtin.write;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
