@@ -14,7 +14,6 @@ import io.cleave.core.protocol.Fed;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.ring.PartitionRef;
-import io.cleave.core.table.Retention;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.KeptView;

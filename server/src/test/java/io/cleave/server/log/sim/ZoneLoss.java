@@ -1,12 +1,11 @@
 package io.cleave.server.log.sim;
 
-import io.cleave.core.sim.Nemesis;
-import java.util.Objects;
 import io.cleave.core.coordinator.state.CoordinatorSettings;
 import io.cleave.core.node.state.NodeSettings;
 import io.cleave.core.sim.Cluster;
 import io.cleave.core.sim.ClusterShape;
 import io.cleave.core.sim.Host;
+import io.cleave.core.sim.Nemesis;
 import io.cleave.core.sim.Operator;
 import io.cleave.core.sim.World;
 import io.cleave.core.table.Retention;
@@ -14,8 +13,8 @@ import io.cleave.core.table.Table;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.retention.CopyReport;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -96,7 +95,10 @@ final class ZoneLoss {
             cluster.settleAndReadBack();
             world.runFor(5 * World.SECOND);
             cluster.nemesis.strike(Nemesis.Fault.KILL, machines.get(node).host, 100 * BOUND);
-            await("it is evicted", () -> !Objects.requireNonNull(cluster.store.table().member(node)).live());
+            await(
+                    "it is evicted",
+                    () -> !Objects.requireNonNull(cluster.store.table().member(node))
+                            .live());
         }
         for (int node : List.of(3, 0)) {
             cluster.nemesis.strike(Nemesis.Fault.KILL, machines.get(node).host, World.SECOND);

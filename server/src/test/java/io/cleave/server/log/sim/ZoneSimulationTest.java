@@ -26,6 +26,7 @@ class ZoneSimulationTest {
 
     @Test
     void logsThatBeganWithTwoZonesDownNeedOnlyOneOfThem() throws IOException {
-        Seeds.runAll(8, REPLAY + "logs*", (seed, trace) -> new ZoneLoss(seed, trace, 4, 4).runWithRestartsInTheLastZone());
+        Seeds.runAll(
+                8, REPLAY + "logs*", (seed, trace) -> new ZoneLoss(seed, trace, 4, 4).runWithRestartsInTheLastZone());
     }
 }

@@ -1,13 +1,13 @@
 package io.cleave.server.log.builtin.write;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.chain.Ledger;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
