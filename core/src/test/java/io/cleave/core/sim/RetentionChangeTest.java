@@ -125,11 +125,15 @@ class RetentionChangeTest {
             f.append();
             f.s.world.runFor(8 * SECOND);
             assertThat(f.s.delete(f.owner, f.member.topic())).isEqualTo(Outcome.OK);
+            f.s.world.runFor(3 * SECOND);
+            long keptBytes = f.s.cluster.leader().overview().expiry().keptBytes();
 
             f.s.ask(new SetRetention(null, 1L << 30, Retention.AUTOMATIC, true, "operator"));
             f.s.world.runFor(4 * SECOND);
 
-            assertThat(f.s.cluster.leader().overview().expiry().keptBytes()).isPositive();
+            assertThat(f.s.cluster.leader().overview().expiry().keptBytes())
+                    .isPositive()
+                    .isEqualTo(keptBytes);
         });
     }
 
