@@ -1,5 +1,6 @@
 package io.cleave.core.node.keep;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.archive.Archive;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.LostEntryException;
@@ -112,7 +113,7 @@ final class Rewrites {
                             ? site.mend(plan)
                             : site.findAges(plan).thenCompose(found -> new Rewrite(plan, site).run()))
                     .whenCompleteAsync(
-                            (done, failure) -> {
+                            Bugs.guarded((done, failure) -> {
                                 heapBytes -= bytes;
                                 running.remove(topic.hash());
                                 awaited.remove(topic.hash());
@@ -122,7 +123,7 @@ final class Rewrites {
                                     site.sound.values().removeIf(CompletableFuture::isCompletedExceptionally);
                                 }
                                 listener.ended(topic, site.bytesWritten, failure);
-                            },
+                            }),
                             environment.mailbox());
         });
     }

@@ -1,6 +1,7 @@
 package io.cleave.server.kafka.fetch;
 
 import io.cleave.common.SystemClock;
+import io.cleave.core.Bugs;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.TopicView;
@@ -52,6 +53,7 @@ final class Poll {
 
     private @Nullable Future<?> timeout;
     private @Nullable NextResponse prepared;
+    private MemoryPool pool;
     private int taken;
     private int reservedBytes;
     private long backlogBytes;
@@ -74,6 +76,7 @@ final class Poll {
         this.report = report;
         api = report.api();
         request = report.request();
+        pool = api.responses();
         session = report.session();
         mode = report.mode();
         this.timer = timer;
@@ -176,7 +179,7 @@ final class Poll {
         FetchedBytes scratch = new FetchedBytes(ByteBufAllocator.DEFAULT);
         var unused = new RecordReader(api.logs(), SystemClock.INSTANCE, thread, scratch, maxBytes)
                 .read(trials)
-                .whenComplete((read, failure) -> thread.execute(() -> {
+                .whenComplete(Bugs.guarded((read, failure) -> thread.execute(() -> {
                     scratch.close();
                     giveReservedBack();
                     trials.forEach(trial ->
@@ -185,19 +188,22 @@ final class Poll {
                             .mapToLong(PollResult::backlogBytes)
                             .sum();
                     advance();
-                }));
+                })));
     }
 
     private void reserveThen(Runnable reading) {
         reservedBytes = maxBytes;
-        if (request.memory().shareOf(api.responses()).take(maxBytes, () -> thread.execute(reading))) {
+        long expectedBytes =
+                findings.values().stream().mapToLong(PollResult::backlogBytes).sum();
+        pool = request.memory().forRecords(api.responses(), expectedBytes);
+        if (pool.take(maxBytes, () -> thread.execute(reading))) {
             reading.run();
         }
     }
 
     private void sleep(long nanos) {
         if (timeout == null) {
-            timeout = timer.schedule(this::hurry, nanos, TimeUnit.NANOSECONDS);
+            timeout = timer.schedule(Bugs.guarded(this::hurry), nanos, TimeUnit.NANOSECONDS);
         }
         session.sleep(() -> thread.execute(this::advance));
     }
@@ -264,14 +270,13 @@ final class Poll {
         prepared = next;
         Executor onThread = next.read().isDone() ? this::guarded : thread;
         var unused = next.read()
-                .whenComplete((read, failure) -> onThread.execute(() -> {
+                .whenComplete(Bugs.guarded((read, failure) -> onThread.execute(() -> {
                     ahead.wasOfUse(next.giveTo(backlogs, askedBytes));
                     readReserved(backlogs, startNanos);
-                }));
+                })));
     }
 
     private void readReserved(List<PollResult> backlogs, long startNanos) {
-        MemoryPool pool = request.memory().shareOf(api.responses());
         int adoptedBytes = PollResult.bytesOf(backlogs);
         if (adoptedBytes == 0 && hopedBytes > maxBytes && pool.isMostlyFree() && pool.tryTake(hopedBytes - maxBytes)) {
             reservedBytes = hopedBytes;
@@ -279,7 +284,7 @@ final class Poll {
         int limitBytes = Math.min(askedBytes, adoptedBytes + reservedBytes);
         var unused = new RecordReader(api.logs(), SystemClock.INSTANCE, thread, fetched, limitBytes)
                 .read(backlogs)
-                .whenComplete((read, failure) -> guarded(() -> {
+                .whenComplete(Bugs.guarded((read, failure) -> guarded(() -> {
                     if (failure != null) {
                         throw new CompletionException(failure);
                     }
@@ -298,7 +303,7 @@ final class Poll {
                             Math.min(hopedBytes, askedBytes - askedBytes / 8),
                             pool);
                     finish();
-                }));
+                })));
     }
 
     private void send() {
@@ -335,7 +340,7 @@ final class Poll {
     }
 
     private void giveReservedBack() {
-        request.memory().shareOf(api.responses()).giveBack(reservedBytes);
+        pool.giveBack(reservedBytes);
         reservedBytes = 0;
     }
 }
