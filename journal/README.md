@@ -62,6 +62,9 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A machine that is slow but still heard keeps its partitions](bugs/slow-machine-keeps-its-partitions.md) | open |
 | [Sarama skipped records after a rejoin in its group's first seconds, or with a shared client](bugs/sarama-skips-after-early-rejoin.md) | partly fixed |
 | [In a tier of gateways, lists of groups hang or have each group twice](bugs/tier-breaks-group-lists.md) | partly fixed |
+| [After a restore, one replaced disk kept ordinary topics from being read from their start](bugs/replaced-disk-blocks-restored-readers.md) | open |
+| [A machine that is slow but still heard keeps its partitions](bugs/slow-machine-keeps-its-partitions.md) | partly fixed |
+| [A client with a home node can get a high watermark of -1, or an old one](bugs/home-gives-no-high-watermark.md) | partly fixed |
 | [On BookKeeper, records couldn't be read while the metadata store was away](bugs/bookkeeper-reads-need-the-store.md) | a limit of the fault model |
 | [With one of a log's three disks away, restarting a second makes its partitions wait](bugs/kb17-restart-waits-for-third-disk.md) | a limit of the fault model |
 | [Ledgers don't age on a node that never runs for three minutes](bugs/kb26-short-runs-age-nothing.md) | settled |
@@ -547,6 +550,9 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Full disks never expired anything if the kept records were spread over many small topics](bugs/full-disks-never-expire.md) | fixed |
 | [One well-compressed batch kept a deleted value, and all later tombstones](bugs/grown-batch-stops-compaction.md) | fixed |
 | [One lost record of a compacted topic stopped expiry in the whole cluster](bugs/lost-record-stops-all-expiry.md) | fixed |
+| [A feed's leftover archive made the size limit take other topics' new records](bugs/lapsed-feed-starves-topics.md) | fixed |
+| [Under a reclaim age, a topic's first `retention.ms` deleted its older records at once](bugs/first-retention-deletes-at-once.md) | fixed |
+| [A log that began with two zones down needed both of them](bugs/second-zone-forgets-standby.md) | fixed |
 | [Nodes that were added to a full cluster filled with copies whose originals were never freed](bugs/new-disks-fill-with-duplicates.md) | fixed |
 | [Two checks for an older store had become weaker](bugs/older-store-passes-weaker-checks.md) | fixed |
 | [A partition could hold several times its `retention.bytes`](bugs/partition-exceeds-retention-bytes.md) | fixed |

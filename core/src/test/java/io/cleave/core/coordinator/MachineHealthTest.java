@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Partition;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A process that is known to have gone is evicted early, and one that is probably only slow is evicted late. */
 class MachineHealthTest {
@@ -29,9 +34,56 @@ class MachineHealthTest {
         stage.run(120_000);
         assertThat(stage.down()).isEmpty();
 
+        assertThat(stage.ownedBy(0)).isEmpty();
+        assertThat(stage.ownedBy(3)).isEmpty();
+        assertThat(stage.overview().waitingFor()).singleElement().asString().contains("is slow");
+
+        stage.nodes.forEach(node -> node.heartbeatMs = 100);
+        stage.run(120_000);
+        assertThat(stage.ownedBy(0)).isNotEmpty();
+        assertThat(stage.overview().waitingFor()).isEmpty();
+    }
+
+    @Test
+    void soDoesOneThatIsAlsoHot() {
+        stage.heat.put(0L, 40_000.0);
+        List.of(0, 3).forEach(node -> stage.nodes.get(node).heartbeatMs = 400);
+        long hash = stage.partition(0).range().first();
+        stage.run(120_000);
+
         KnownBug.stillShows(
                 "slow-machine-keeps-its-partitions",
-                () -> assertThat(stage.ownedBy(0)).isEmpty());
+                () -> assertThat(stage.table.partitionOf(hash).owner().node()).isNotIn(0, 3));
+    }
+
+    @Test
+    void aPartitionThatSlowsEachOwnerDownIsNotChasedRoundTheCluster() {
+        long hash = stage.ownedBy(0).get(0).range().first();
+        List<String> machines = new ArrayList<>();
+        for (int second = 0; second < 900; second++) {
+            String slowed =
+                    stage.node(stage.table.partitionOf(hash).owner()).info.machine();
+            if (machines.isEmpty() || !machines.get(machines.size() - 1).equals(slowed)) {
+                machines.add(slowed);
+            }
+            stage.nodes.forEach(node -> node.heartbeatMs = node.info.machine().equals(slowed) ? 700 : 100);
+            stage.run(1000);
+        }
+
+        assertThat(machines)
+                .as("away, and perhaps back as its machine is filled again")
+                .hasSizeBetween(2, 3);
+        assertThat(stage.ownedBy(0)).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 6})
+    void nothingMovesIfOneNodeOfAMachineIsLateOrAllMachinesAre(int lateNodes) {
+        stage.nodes.subList(0, lateNodes).forEach(node -> node.heartbeatMs = 400);
+        List<Partition> owned = stage.ownedBy(3);
+        stage.run(120_000);
+
+        assertThat(stage.ownedBy(3)).containsAll(owned);
     }
 
     @Test

@@ -39,7 +39,7 @@ import org.junit.jupiter.api.Test;
 
 /** The turns of a feed's life that random faults seldom reach. The member and the feed are on different nodes. */
 class FeedScenariosTest {
-    private static final class Family {
+    static final class Family {
         final Scenario s;
         final FeedClients clients;
         final NodeHost feedsOwner;

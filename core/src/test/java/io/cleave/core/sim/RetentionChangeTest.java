@@ -103,6 +103,41 @@ class RetentionChangeTest {
     }
 
     @Test
+    void aTopicsFirstRetentionRunsFromThenOnUnderAReclaimAgeToo() {
+        Scenario.idle(s -> {
+            s.cluster.fakeLogs().expiry.start(s.cluster, Duration.ofSeconds(64));
+            s.ask(new SetRetention(null, null, 32_000L, false, "operator"));
+            append(s);
+            s.world.runFor(20 * SECOND);
+
+            new ScriptedKeptTopic(s, TOPIC.topic()).configure(Map.of(TopicSetting.RETENTION_MS, 10_000L));
+
+            assertThat(startAfter(9, s)).isZero();
+            assertThat(startAfter(5, s)).isOne();
+        });
+    }
+
+    @Test
+    void aFeedsLeftoverArchiveCountsAsKeptUnderASizeLimit() {
+        FeedScenariosTest.Family.run(f -> {
+            f.s.cluster.fakeLogs().expiry.start(f.s.cluster, Duration.ofHours(1));
+            f.s.ask(new SetRetention(null, null, 1000L, false, "operator"));
+            f.append();
+            f.s.world.runFor(8 * SECOND);
+            assertThat(f.s.delete(f.owner, f.member.topic())).isEqualTo(Outcome.OK);
+            f.s.world.runFor(3 * SECOND);
+            long keptBytes = f.s.cluster.leader().overview().expiry().keptBytes();
+
+            f.s.ask(new SetRetention(null, 1L << 30, Retention.AUTOMATIC, true, "operator"));
+            f.s.world.runFor(4 * SECOND);
+
+            assertThat(f.s.cluster.leader().overview().expiry().keptBytes())
+                    .isPositive()
+                    .isEqualTo(keptBytes);
+        });
+    }
+
+    @Test
     void onlyTheOperatorCanDoWithoutAnOwnersAnswer() {
         Scenario.idle(s -> {
             append(s);

@@ -5,6 +5,7 @@ import io.cleave.core.node.state.NodeSettings;
 import io.cleave.core.sim.Cluster;
 import io.cleave.core.sim.ClusterShape;
 import io.cleave.core.sim.Host;
+import io.cleave.core.sim.Nemesis;
 import io.cleave.core.sim.Operator;
 import io.cleave.core.sim.World;
 import io.cleave.core.table.Retention;
@@ -13,6 +14,7 @@ import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.retention.CopyReport;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -27,11 +29,15 @@ final class ZoneLoss {
     private final Cluster cluster;
 
     ZoneLoss(long seed, @Nullable Consumer<String> trace) {
+        this(seed, trace, 6, 9);
+    }
+
+    ZoneLoss(long seed, @Nullable Consumer<String> trace, int fewestNodes, int mostNodes) {
         world = new World(seed, trace);
-        int nodes = world.random.nextInt(6, 10);
+        int nodes = world.random.nextInt(fewestNodes, mostNodes + 1);
         ClusterShape shape = new ClusterShape(
                 nodes,
-                world.random.nextInt(6, nodes + 1),
+                world.random.nextInt(fewestNodes, nodes + 1),
                 2,
                 nodes,
                 20,
@@ -81,6 +87,26 @@ final class ZoneLoss {
         await("the zones have their copies back", this::isSpread);
     }
 
+    /** For four nodes. Two zones are evicted, and the third one's nodes restart in turn. The second zone's return must be enough. */
+    void runWithRestartsInTheLastZone() {
+        spreadOverZones();
+        List<Machine> machines = logs.machines();
+        for (int node : List.of(2, 1)) {
+            cluster.settleAndReadBack();
+            world.runFor(5 * World.SECOND);
+            cluster.nemesis.strike(Nemesis.Fault.KILL, machines.get(node).host, 100 * BOUND);
+            await(
+                    "it is evicted",
+                    () -> !Objects.requireNonNull(cluster.store.table().member(node))
+                            .live());
+        }
+        for (int node : List.of(3, 0)) {
+            cluster.nemesis.strike(Nemesis.Fault.KILL, machines.get(node).host, World.SECOND);
+            world.runFor(12 * World.SECOND);
+        }
+        startAndServe(List.of(machines.get(1)));
+    }
+
     private void crashUnderTraffic(List<Machine> machines) {
         cluster.traffic.start(100 * World.MS, 0);
         world.runFor(world.between(World.SECOND, 2 * World.SECOND));
@@ -96,7 +122,7 @@ final class ZoneLoss {
         cluster.settleAndReadBack();
     }
 
-    private List<Machine> loseAZone() {
+    private void spreadOverZones() {
         await("the ring is dealt out", cluster::isAtRest);
         cluster.traffic.touchAll();
         await("the first appends are acknowledged", cluster.traffic::isDrained);
@@ -104,7 +130,10 @@ final class ZoneLoss {
         cluster.restartEverything();
         cluster.audit.expectCalmFrom(Long.MAX_VALUE);
         await("the old ledgers are spread", this::isSpread);
+    }
 
+    private List<Machine> loseAZone() {
+        spreadOverZones();
         List<Machine> zone = machinesOf("zone" + world.random.nextInt(3));
         loseUnderTraffic(zone);
         cluster.settleAndReadBack();
