@@ -59,12 +59,11 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Above 250,000 listed topics, Sarama and aiokafka can't start](bugs/many-topics-lock-clients-out.md) | open |
 | [A move reordered the records of a librdkafka producer with default settings](bugs/plain-producers-reorder-in-moves.md) | partly fixed |
 | [Batches between two lost stretches of a log are lost too, if nothing shows their topic's life](bugs/batches-of-no-known-life.md) | partly fixed |
-| [A machine that is slow but still heard keeps its partitions](bugs/slow-machine-keeps-its-partitions.md) | open |
+| [A machine that is slow but still heard keeps its partitions](bugs/slow-machine-keeps-its-partitions.md) | partly fixed |
 | [Sarama skipped records after a rejoin in its group's first seconds, or with a shared client](bugs/sarama-skips-after-early-rejoin.md) | partly fixed |
 | [In a tier of gateways, lists of groups hang or have each group twice](bugs/tier-breaks-group-lists.md) | partly fixed |
-| [After a restore, one replaced disk kept ordinary topics from being read from their start](bugs/replaced-disk-blocks-restored-readers.md) | open |
-| [A machine that is slow but still heard keeps its partitions](bugs/slow-machine-keeps-its-partitions.md) | partly fixed |
-| [A client with a home node can get a high watermark of -1, or an old one](bugs/home-gives-no-high-watermark.md) | partly fixed |
+| [After a restore, one replaced disk kept ordinary topics from being read from their start](bugs/replaced-disk-blocks-restored-readers.md) | fixed |
+| [A client with a home node could get a high watermark of -1, or an old one](bugs/home-gives-no-high-watermark.md) | fixed |
 | [On BookKeeper, records couldn't be read while the metadata store was away](bugs/bookkeeper-reads-need-the-store.md) | a limit of the fault model |
 | [With one of a log's three disks away, restarting a second makes its partitions wait](bugs/kb17-restart-waits-for-third-disk.md) | a limit of the fault model |
 | [Ledgers don't age on a node that never runs for three minutes](bugs/kb26-short-runs-age-nothing.md) | settled |
@@ -536,7 +535,6 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [On Java 25, a node with many topics collected garbage without rest](bugs/newer-java-collects-without-rest.md) | fixed |
 | [A run of refused records made Cleave's client time out the sound appends behind it](bugs/refusals-time-out-sound-appends.md) | fixed |
 | [After one restart of its home, Sarama got no starting points](bugs/sarama-skips-after-home-change.md) | fixed |
-| [A client with a home node could get a high watermark of -1, or an old one](bugs/home-gives-no-high-watermark.md) | fixed |
 | [After an outage of over 20 s, a gateway stored a plain producer's later batches first](bugs/gateway-reorders-in-outage.md) | fixed |
 | [A gateway led kafka-python to another cluster](bugs/tier-leads-to-other-cluster.md) | fixed |
 | [Many producers on a slow link had nothing stored](bugs/slow-senders-store-nothing.md) | fixed |
@@ -571,7 +569,6 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [After a restore under a size limit, the status kept failing](bugs/restore-leaves-status-failing.md) | fixed |
 | [On BookKeeper, nothing was served after the restore of an old backup](bugs/old-backup-strands-bookkeeper.md) | fixed |
 | [A restore brought a long-lived topic under the size limit](bugs/restore-exposes-long-lived-topic.md) | fixed |
-| [After a restore, one replaced disk kept ordinary topics from being read from their start](bugs/replaced-disk-blocks-restored-readers.md) | fixed |
 | [A compacted topic's lost catalogue took blocks that had sound copies](bugs/lost-catalogue-takes-whole-blocks.md) | fixed |
 | [The steps for a migration and a second site still lost or skipped records](bugs/mirror-steps-miss-cases.md) | fixed |
 | [A new feed filled slow links with repeated offers](bugs/new-feed-jams-limited-links.md) | fixed |

@@ -1,8 +1,8 @@
 package io.cleave.server.listing;
 
-import io.cleave.core.Bugs;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multimap;
+import io.cleave.core.Bugs;
 import io.cleave.core.Clock;
 import io.cleave.core.group.GroupList;
 import io.cleave.core.group.GroupResponse.Summary;

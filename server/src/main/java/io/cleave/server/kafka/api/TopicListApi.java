@@ -26,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
@@ -358,10 +359,10 @@ public final class TopicListApi {
         }
     }
 
-    /** So that the list is encoded only once for each version and leaders. */
+    /** So that the list is encoded only once for each version and home. */
     private static Queue<KafkaRequest> byVersion() {
         return new PriorityQueue<>(Comparator.comparingInt(KafkaRequest::version)
-                .thenComparingInt(asker -> asker.leaders().map(NodeInfo::id).orElse(-1)));
+                .thenComparingInt(asker -> asker.home().map(NodeInfo::id).orElse(-1)));
     }
 
     /** Rests as long as the listing took, or clients that ask without a pause would keep a core busy. */
