@@ -10,4 +10,4 @@ Status: fixed.
 
 **Fix.** `ReclaimedLedgers` has that rule for closing too. The status names the command, and the ledger then ends without entries. Kept topics are now checked after a restore on this engine as well.
 
-**Test.** `BookKeeperLogsTest.aLogWhoseOpenLedger…`.
+**Test.** `BookKeeperExpiryTest.aLogWhoseOpenLedger…`.
