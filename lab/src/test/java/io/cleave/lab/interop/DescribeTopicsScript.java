@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
@@ -76,7 +77,9 @@ final class DescribeTopicsScript implements Script.Repeated {
                 Difference.of("DescribeConfigs of retention.ms, *.synonyms[1].source", 5),
                 Difference.of(
                         "DescribeConfigs of all",
-                        TopicSetting.allAt(FormatLevel.FIRST).stream()
+                        Stream.concat(
+                                        TopicSetting.allAt(FormatLevel.FIRST).stream(),
+                                        Stream.of(TopicSetting.MESSAGE_TIMESTAMP_AFTER_MAX_MS))
                                 .map(TopicSetting::key)
                                 .sorted()
                                 .toList()),
