@@ -16,4 +16,6 @@ So any count that a sibling holds is the one that partition 0 would give. No for
 
 **Cost.** Creating or growing a topic writes each partition's metadata once more, and takes one more round. If its owner is away for over 3.5 s in the middle, its clients [wait for their metadata](named-producer-held-up.md).
 
+**The tester's script** once ran out of its 280 s. It stops at the first round that shows the bug, so only a fixed build plays all twelve. Two later runs were clean in 108 and 141 s, and in the one that timed its rounds none after the first took over 13 s. A crowded machine is the likely cause, but that wasn't shown.
+
 **Tests.** `SiblingWatcher` demands in `PartitionSimulationTest` that no count ever falls. Without the fix 11 of the first 20 seeds failed, and so did `SiblingsTest.aLargerCountIsConcludedOnlyOnceEveryPartitionExists`.
