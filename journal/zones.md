@@ -68,5 +68,21 @@ have answered (`SilentParty`). That should save 300 ms, and has not been timed a
 ## Noticing it sooner
 
 Later runs still missed the 3 s. One delay was that [a session could stay with a silent member](bugs/session-stays-with-silent-member.md), which is mended but hasn't been timed.
-A candidate also asks around only once its connection to the holder has timed out, which in one run's logs was about 1.5 s after the fault. Commit aa557929 had it ask as soon as the kernel had had no acknowledgement for 0.9 s.
-That was undone, because it had no test and no idle machine was there to time it. So the 3 s aren't shown to be met.
+A candidate also asked around only once its connection to the holder had timed out, which in one run's logs was about 1.5 s after the fault. It now asks as soon as the kernel has had no acknowledgement for 0.9 s,
+and acts on that only if exactly one whole zone is silent. `LostHolderDetectorTest` checks those decisions.
+
+`zone-loss.yaml` then ran three times, on a 32-core machine that other jobs could use too. Each run kept every promise. The old version wasn't run in turn with them.
+
+| load average before the run | evicted after, ms | the heirs' slowest read of a log, ms | longest wait, ms |
+| ---: | ---: | ---: | ---: |
+| 6 | 1,115 | about 600 | 1,769 |
+| 23 | 1,106 | about 700 | 1,843 |
+| 28 | 1,505 | 1,818 | **3,604** |
+
+Evictions had taken 1,816 to 2,014 ms. The third run also lost the store's leader, and its heirs took three times as long to read a megabyte. A busy machine would explain that, but it wasn't shown.
+So the 3 s still aren't always met. An earlier run, at a load average of 150 to 200, was 33 s behind before its fault.
+
+## Stock clients
+
+The manual promises those 3 s to a stock client only through a gateway, and that can't be widened. A machine without power closes no connection, and
+[no other node can interrupt the client's wait for its answer](bugs/kb25-unreachable-owner.md).
