@@ -14,6 +14,8 @@ Groups are stored, so that holds across failovers. If an owner doesn't answer, t
 
 Remembering at each node what a client has named was rejected. That is lost in a restart, and never says when the client has gone.
 
+**A gap that is open.** The client must have the same address at the node that lists as at its group's owner. On a machine with another address towards each node, a consumer still lost its member. Matching by `client.id` alone would close that, but would show every consumer's members to all that have the default id. That wasn't tried, and no test shows the gap.
+
 **Why the rest can't be fixed.** A consumer with a pattern never names the member to any node. We recorded all that such a consumer of librdkafka 2.0.2 sent to three nodes in 20 s. Of its 92 packets, 36 named the topic that its pattern matched, and none had the member's name or its prefix.
 So no server can tell it from a consumer that has only the pattern, and the only list that would serve it has every member, which is what an unlisted family is there to avoid. It is told "Subscribed topic not available", and commits nothing there.
 
