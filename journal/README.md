@@ -550,7 +550,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [One lost record of a compacted topic stopped expiry in the whole cluster](bugs/lost-record-stops-all-expiry.md) | fixed |
 | [A feed's leftover archive made the size limit take other topics' new records](bugs/lapsed-feed-starves-topics.md) | fixed |
 | [Under a reclaim age, a topic's first `retention.ms` deleted its older records at once](bugs/first-retention-deletes-at-once.md) | fixed |
-| [A log that began with two zones down needed both of them](bugs/second-zone-forgets-standby.md) | fixed |
+| [A log that began with two zones down needed both of them](bugs/second-zone-forgets-standby.md) | known issue |
 | [Nodes that were added to a full cluster filled with copies whose originals were never freed](bugs/new-disks-fill-with-duplicates.md) | fixed |
 | [Two checks for an older store had become weaker](bugs/older-store-passes-weaker-checks.md) | fixed |
 | [A partition could hold several times its `retention.bytes`](bugs/partition-exceeds-retention-bytes.md) | fixed |

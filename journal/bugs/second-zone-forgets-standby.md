@@ -1,6 +1,6 @@
 # A log that began with two zones down needed both of them
 
-Status: fixed.
+Status: known issue.
 
 **Found by** independent testing.
 
@@ -8,8 +8,7 @@ Status: fixed.
 
 **Cause.** Only a ledger with exactly one evicted node got a [standby](../standby-copies.md). The new logs' first ledgers had two, so their closers had to hear from both.
 
-**Fix.** Every evicted node of a new ledger is a standby. With two, nothing becomes durable, so the ledger can be closed at any point. One whose bookie turns out to store entries counts again at once, in the next ledger.
+**Tried and undone.** In a12bc6ec and 5a322209 every evicted node of a new ledger became a standby, and counted again once its bookie stored entries. That mended this bug,
+but 10 of about 3,500 seeds of `LogSimulationTest`, such as seed 29, then never ended their failovers.
 
-**Tests.** `ZoneSimulationTest.logsThatBegan…` failed for 8 seeds of 8. `ZoneDownRollsTest.ofTwoEvictedNodes…` has the bookie that works.
-
-**Cost.** A log that begins on two evicted nodes whose bookies work needs one more ledger before its first entry.
+**Tests.** `ZoneSimulationTest.logsThatBegan…` is marked as expected to fail.

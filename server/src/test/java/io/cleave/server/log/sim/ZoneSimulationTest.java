@@ -1,5 +1,6 @@
 package io.cleave.server.log.sim;
 
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.sim.Seeds;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,10 @@ class ZoneSimulationTest {
     @Test
     void logsThatBeganWithTwoZonesDownNeedOnlyOneOfThem() throws IOException {
         Seeds.runAll(
-                8, REPLAY + "logs*", (seed, trace) -> new ZoneLoss(seed, trace, 4, 4).runWithRestartsInTheLastZone());
+                8,
+                REPLAY + "logs*",
+                (seed, trace) -> KnownBug.stillShows(
+                        "second-zone-forgets-standby",
+                        () -> new ZoneLoss(seed, trace, 4, 4).runWithRestartsInTheLastZone()));
     }
 }
