@@ -10,7 +10,7 @@ the rejected designs that they held are gone.
 | --- | --- |
 | the split | [the hand-over](hand-over.md), [the same under overload](overloaded-hand-over.md), [relays](relays.md), [a hot owner that falls behind](slow-owner.md), [choosing the cut](choosing-the-cut.md), [the measure of load](measure-of-load.md), [keeping nodes even](even-nodes.md), [a dense cluster](dense.md), [the hash of a name](name-hash.md), [fencing and intent records](fencing-and-intent-records.md), [spreading the table](gossip.md), [memory for peers](peer-memory.md), [an idle node](idle-node.md), [real networks](real-networks.md), [splitting unasked](automatic-splits.md) |
 | the log | [its engine](engine.md), [bounding what is logged](bounding-what-is-logged.md), [stock BookKeeper as a second one](stock-bookkeeper.md), [a bookie's files](bookie-files.md), [the page cache](page-cache.md), [write amplification](write-amplification.md), [one log a node](one-log-a-node.md), [its layout](log-layout.md), [batching](batching.md), [the append path](append-path.md), [what an append costs the servers](cost-of-an-append.md) |
-| failures | [noticing them](failure-detection.md), [home nodes for clients that moves confuse](home-nodes.md), [shortening a failover](failover.md), [a failover in half a second](quick-failover.md), [a follower for a busy log](log-follower.md), [silent machines](silent-machines.md), [two machines at once](two-machines.md), [zones](zones.md), [three unexplained runs](unexplained-runs.md), [closing logs without an evicted disk](standby-copies.md), [working over full links](full-links.md), [what the fixes cost](cost-of-correctness.md), [promises that had been narrowed](narrowed-promises.md), [a full restart](full-restart.md), [a control plane for 1,000 nodes](control-plane-at-scale.md), [an interrupted close](interrupted-close.md), [how many topics a node may hold](topic-limit.md), [stopping without one](rolling-restarts.md), [exiting when a thread fails](fail-stop.md) |
+| failures | [noticing them](failure-detection.md), [home nodes for clients that moves confuse](home-nodes.md), [shortening a failover](failover.md), [a failover in half a second](quick-failover.md), [a follower for a busy log](log-follower.md), [silent machines](silent-machines.md), [two machines at once](two-machines.md), [zones](zones.md), [unexplained runs](unexplained-runs.md), [closing logs without an evicted disk](standby-copies.md), [working over full links](full-links.md), [what the fixes cost](cost-of-correctness.md), [promises that had been narrowed](narrowed-promises.md), [a full restart](full-restart.md), [a control plane for 1,000 nodes](control-plane-at-scale.md), [an interrupted close](interrupted-close.md), [how many topics a node may hold](topic-limit.md), [stopping without one](rolling-restarts.md), [exiting when a thread fails](fail-stop.md) |
 | bad disks | [bookies](distrusting-bookies.md), [what a loss leaves](what-a-loss-leaves.md), [store members](store-disks.md), [a store that goes back](store-rollback.md), [refusing a stock ZooKeeper](own-members-only.md), [witnesses of a loss](witnesses-of-a-loss.md), [noticing a lost one](store-member-health.md), [reused addresses and missing volumes](identity.md), [repair](repair.md), [its pace](repair-pace.md), [filling a new disk](evening-disks.md), [overload and new ledgers](roll-storms.md), [knowing that a copy is whole](whole-copies.md), [torn writes](torn-writes.md) |
 | forgetting | [retention](retention.md), [who may change it](changing-retention.md), [rounds of expiry](rounds.md), [holding records for backups](holding-for-backups.md), [deliveries of records that have gone](deliveries-and-gone-records.md), [polling the owners](polling-owners.md), [full disks](full-disks.md), [long chains](long-chains.md), [sharing the chains out](sharing-chains.md), [deleting topics](deleting-topics.md), [ordering late requests at the owner](ordering-at-the-owner.md), [requests after a pause](requests-after-a-pause.md), [topic settings](topic-settings.md), [archives and compaction](archives.md), [producers](producers.md) |
 | operating | [status, alerts and a quiet start](monitoring.md), [the console and the commands](console-and-commands.md) |
@@ -19,7 +19,7 @@ the rejected designs that they held are gone.
 | clients | [the protocol](client-protocol.md), [the Java client](client.md), [the gateway](gateway.md), [limits that locked stock clients out](stock-client-limits.md), [carriers](carriers.md), [feeds](feeds.md), [transactions](transactions.md), [their participants](participants.md), [ends through a gateway](ends-through-a-gateway.md), [readers](readers.md), [reading a backlog](catch-up-reads.md), [consumer groups](consumer-groups.md), [other people's clients](other-clients.md), [playing against Kafka](playing-against-kafka.md), [topic partitions and ids](topic-partitions.md), [listing topics](listing-topics.md), [listing groups](listing-groups.md), [metadata in an outage](metadata-in-an-outage.md), [access control](access-control.md), [tenants](tenants.md), [unauthenticated connections](unauthenticated-connections.md) |
 | speed | [the baseline](baseline.md), [the comparison with Kafka and Pulsar](comparison.md), [what made writers wait](tail-latency.md), [untidy traffic and owners short of CPU](untidy-traffic.md), [appends that travel alone](lone-appends.md), [higher rates](higher-rates.md), [half a million a second](half-a-million-a-second.md), [400 nodes on many machines](scale.md) and [on one](crowded-machine.md), [a cutover among them](cutover-at-scale.md), [one with no core to spare](cold-destination.md), [losing the hot machine](hot-machine-loss.md), [one that touches two nodes](route-versions.md), [from the client to the owner](client-to-owner.md), [what a split's worst second waits for](worst-second.md) |
 | timed runs | [the append path's targets, and what is in the way](append-targets.md), [what the fixes for correctness cost](cost-of-the-fixes.md), [on one machine](runs-on-one-machine.md), [on many](runs-at-scale.md), [figures that were replaced](earlier-figures.md) |
-| checking | [the simulator](simulator.md), [the log in the simulator](log-simulator.md), [the checker](checker.md), [the lab's faults](lab-faults.md), [whether the checks can fail](safeguards.md), [the audit](audit.md), [the closing audit](closing-audit.md), [hostile input](fuzzing.md), [steady tests](steady-tests.md), [the build's time and its failures](build-time.md) |
+| checking | [the simulator](simulator.md), [the log in the simulator](log-simulator.md), [operators' procedures in it](simulating-procedures.md), [the checker](checker.md), [the lab's faults](lab-faults.md), [whether the checks can fail](safeguards.md), [the audit](audit.md), [the closing audit](closing-audit.md), [a record of every client under faults](record-of-every-client.md), [hostile input](fuzzing.md), [steady tests](steady-tests.md), [a model's independent review of changed checks](reviews-of-changed-checks.md), [the build's time and its failures](build-time.md), [the closing checks](closing-checks.md) |
 
 ## Bugs
 
@@ -28,17 +28,21 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 
 | bug | status |
 | --- | --- |
+| [Nodes that are cut off together go on acknowledging after an accepted loss](bugs/cut-off-nodes-outlive-their-epoch.md) | partly fixed |
+| [After a group's move, librdkafka's admin client crashed when it listed the offsets, and couldn't change them](bugs/rdkafka-admin-crashes-after-move.md) | partly fixed |
+| [One lost record of a compacted topic stopped expiry in the whole cluster](bugs/lost-record-stops-all-expiry.md) | partly fixed |
 | [After a failover had ended, an idle librdkafka admin client's next call failed](bugs/admin-refused-after-failover.md) | partly fixed |
 | [Late changes are ordered less well during an upgrade from 5ad369d](bugs/late-changes-during-upgrade.md) | partly fixed |
 | [A healthy admin client that sets a value back can have its connection closed](bugs/healthy-edit-refused.md) | partly fixed |
 | [After a topic is created again, kafkajs's first commit for it is refused and not repeated](bugs/kafkajs-commit-dropped.md) | partly fixed |
+| [After a crowd of producers, an idle one's record with an old timestamp ended Streams](bugs/crowd-stops-streams.md) | partly fixed |
 | [The memory reserve for failovers has holes](bugs/kb21-holes-in-the-reserve.md) | partly fixed |
 | [While one topic has no owner, a Java producer with its own client id may not get at its healthy topics](bugs/named-producer-held-up.md) | partly fixed |
 | [librdkafka's deletion of a topic got NOT_CONTROLLER on a cluster without faults](bugs/rdkafka-not-controller.md) | partly fixed |
 | [A move of the controller shows to librdkafka's admin clients that never delete](bugs/gateway-closes-admins-that-never-delete.md) | open |
 | [An admin client failed after another one with the same id had touched the topic](bugs/same-id-admin-refused.md) | partly fixed |
 | [librdkafka's transactions can fail although they have time left](bugs/rdkafka-transactions-fail-under-faults.md) | open |
-| [A topic with a comma in its name can't be copied to a second site](bugs/comma-stops-second-site.md) | partly fixed |
+| [A secure server that can't check a token yet ends a kafkajs consumer for good](bugs/starting-node-ends-kafkajs.md) | partly fixed |
 | [Clients of one token can keep each other's large requests waiting](bugs/clients-of-one-token-share-memory.md) | partly fixed |
 | [librdkafka dropped an unlisted topic that it had named](bugs/named-unlisted-topic-is-dropped.md) | partly fixed |
 | [With a size limit and kept records, regular backups keep the status failing and the disks over the limit](bugs/regular-backups-lift-size-limit.md) | partly fixed |
@@ -58,10 +62,13 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [librdkafka and kafka-python stopped for good in a tier of gateways, although one was up](bugs/gateway-tier-strands-clients.md) | partly fixed |
 | [Above 250,000 listed topics, Sarama and aiokafka can't start](bugs/many-topics-lock-clients-out.md) | open |
 | [A move reordered the records of a librdkafka producer with default settings](bugs/plain-producers-reorder-in-moves.md) | partly fixed |
+| [Planned moves reorder the records of a Java producer with `acks=1`](bugs/java-acks-one-reorders-in-moves.md) | open |
+| [Another producer's timestamp makes a new batch look like a renumbered one](bugs/new-record-called-renumbered.md) | partly fixed |
 | [Batches between two lost stretches of a log are lost too, if nothing shows their topic's life](bugs/batches-of-no-known-life.md) | partly fixed |
 | [A machine that is slow but still heard keeps its partitions](bugs/slow-machine-keeps-its-partitions.md) | partly fixed |
 | [Sarama skipped records after a rejoin in its group's first seconds, or with a shared client](bugs/sarama-skips-after-early-rejoin.md) | partly fixed |
 | [In a tier of gateways, lists of groups hang or have each group twice](bugs/tier-breaks-group-lists.md) | partly fixed |
+| [Java's clients before 4.0 never move to another gateway](bugs/tier-strands-spring.md) | open |
 | [After a restore, one replaced disk kept ordinary topics from being read from their start](bugs/replaced-disk-blocks-restored-readers.md) | fixed |
 | [A client with a home node could get a high watermark of -1, or an old one](bugs/home-gives-no-high-watermark.md) | fixed |
 | [On BookKeeper, records couldn't be read while the metadata store was away](bugs/bookkeeper-reads-need-the-store.md) | a limit of the fault model |
@@ -92,8 +99,11 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A Sarama group that begins at the oldest record could be given the end as its starting point](bugs/oldest-group-starts-at-end.md) | fixed |
 | [A secret that is given in the wrong place can be repeated in the complaint](bugs/complaints-quote-secrets.md) | fixed |
 | [`cleave mirror check` can call a compacted topic's copy whole after the topic was made anew](bugs/mirror-check-trusts-old-notes.md) | fixed |
+| [A topic with a comma in its name couldn't be copied to a second site](bugs/comma-stops-second-site.md) | fixed |
+| [An unlisted family's members weren't copied to a second site](bugs/unlisted-family-is-not-copied.md) | fixed |
+| [A record that fitted at the first site could be too large for the second](bugs/recompressed-record-stops-second-site.md) | partly fixed |
+| [The copying to a second site skipped records after a restore](bugs/copy-skips-after-restore.md) | fixed |
 | [A stored record with millions of headers exhausts a Java reader's heap](bugs/many-headers-exhaust-readers.md) | fixed |
-| [Nodes that are cut off together go on acknowledging after an accepted loss](bugs/cut-off-nodes-outlive-their-epoch.md) | fixed |
 | [An idempotent Sarama or kafkajs producer could never write again to a topic that had forgotten it](bugs/forgotten-sarama-and-kafkajs-fail.md) | fixed |
 | [A fork that was refused took over the original's ensemble after its next election](bugs/fork-takes-ensemble.md) | fixed |
 | [An owner that hears late of a longer retention trims by the old one](bugs/longer-retention-heard-late.md) | fixed |
@@ -251,7 +261,6 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [One cut link stopped changes to topics that neither end owned](bugs/cut-link-stops-topic-changes.md) | fixed |
 | [After the controller had moved, kafka-python's admin client could never delete a topic again](bugs/python-admin-never-deletes-again.md) | fixed |
 | [Sarama loses its connection when its group returns to a node that it is fetching from](bugs/sarama-eof-when-group-returns.md) | fixed |
-| [After a group's move, librdkafka's admin client crashed when it listed the offsets, and couldn't change them](bugs/rdkafka-admin-crashes-after-move.md) | fixed |
 | [A late CreateTopics brought back a topic that another client had deleted](bugs/late-creation-revives-topic.md) | fixed |
 | [A late DeleteGroups erased a later commit](bugs/late-delete-groups.md) | fixed |
 | [A late DeleteRecords removed records that had been acknowledged since](bugs/late-delete-records.md) | fixed |
@@ -492,7 +501,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A token that had ended went on limiting topics](bugs/ended-token-keeps-its-quota.md) | fixed |
 | [After a restore, ledgers that had expired kept ordinary topics from being read](bugs/expired-ledger-blocks-readers.md) | fixed |
 | [A first backup that failed stopped all expiry](bugs/failed-backup-stops-expiry.md) | fixed |
-| [Moving the store lost BookKeeper's metadata](bugs/moved-store-strands-bookkeeper.md) | fixed |
+| [Moving the store lost BookKeeper's metadata](bugs/moved-store-strands-bookkeeper.md) | partly fixed |
 | [Each change of owner made the records of a topic without settings young again](bugs/moves-reset-record-ages.md) | fixed |
 | [A lookup by time skipped archived records that Sarama had written under 5ad369d](bugs/old-records-missed-by-time.md) | fixed |
 | [A restore undid part of a bulk change of tokens](bugs/restore-widens-tokens.md) | fixed |
@@ -505,6 +514,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A new feed skipped a compacted member's later records](bugs/new-feed-skips-compacted-records.md) | fixed |
 | [A salvaged member's new records missed its feed](bugs/salvaged-member-skips-feed.md) | fixed |
 | [Files as people save them were misread](bugs/comment-becomes-a-zone.md) | fixed |
+| [Restarts in waves kept a stuck split open beyond its 210 s](bugs/waves-of-restarts-outlast-the-bound.md) | fixed |
+| [Three commands took a mistake without a clear word](bugs/commands-hide-mistakes.md) | fixed |
 | [The console did other things than it showed](bugs/console-does-other-than-shown.md) | fixed |
 | [Deleting a topic fired the alert for lost records](bugs/deleted-topic-alerts-loss.md) | fixed |
 | [The status counted a drained zone](bugs/drained-zone-still-counts.md) | fixed |
@@ -537,6 +548,12 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [After one restart of its home, Sarama got no starting points](bugs/sarama-skips-after-home-change.md) | fixed |
 | [After an outage of over 20 s, a gateway stored a plain producer's later batches first](bugs/gateway-reorders-in-outage.md) | fixed |
 | [A gateway led kafka-python to another cluster](bugs/tier-leads-to-other-cluster.md) | fixed |
+| [A gateway that was cut off from the nodes kept its clients](bugs/cut-gateway-keeps-clients.md) | fixed |
+| [A gateway rejected the id that it had shown a client](bugs/gateway-rejects-its-own-id.md) | fixed |
+| [After a node's restart, aiokafka never read its partitions again](bugs/aiokafka-stays-at-stand-in.md) | fixed |
+| [During an upgrade from af9bb1b, a gateway could replace Sarama's commit with no offset](bugs/told-ends-replace-a-commit.md) | fixed |
+| [One failed lookup of subscriptions cost other clients their list of topics](bugs/failed-lookup-refuses-other-lists.md) | fixed |
+| [Other producers' refusals kept a moved partition's leader from being named](bugs/twins-withhold-a-leader.md) | fixed |
 | [Many producers on a slow link had nothing stored](bugs/slow-senders-store-nothing.md) | fixed |
 | [A node without a table refused valid settings for good](bugs/starting-node-refuses-valid-settings.md) | fixed |
 | [One tenant could take all of a gateway's connections](bugs/tenant-takes-gateways-connections.md) | fixed |
@@ -547,10 +564,14 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A deleted record was never erased if a later record of its batch lived on](bugs/deleted-record-is-rewritten.md) | fixed |
 | [Full disks never expired anything if the kept records were spread over many small topics](bugs/full-disks-never-expire.md) | fixed |
 | [One well-compressed batch kept a deleted value, and all later tombstones](bugs/grown-batch-stops-compaction.md) | fixed |
-| [One lost record of a compacted topic stopped expiry in the whole cluster](bugs/lost-record-stops-all-expiry.md) | fixed |
 | [A feed's leftover archive made the size limit take other topics' new records](bugs/lapsed-feed-starves-topics.md) | fixed |
 | [Under a reclaim age, a topic's first `retention.ms` deleted its older records at once](bugs/first-retention-deletes-at-once.md) | fixed |
-| [A log that began with two zones down needed both of them](bugs/second-zone-forgets-standby.md) | known issue |
+| [A log that began with two zones down needed both of them](bugs/second-zone-forgets-standby.md) | fixed |
+| [After the loss of two zones, a restarted store member waits for the other one](bugs/restarted-member-waits-for-second-zone.md) | open |
+| [If the last zone restarts too, its logs wait for the zone that failed second](bugs/restarted-last-zone-waits.md) | open |
+| [Machines that were all a little late were emptied in turn](bugs/crowded-machines-emptied-in-turn.md) | fixed |
+| [A producer that never retries had its records stored out of order after a cut](bugs/plain-batch-outlasts-eviction.md) | partly fixed |
+| [After a zone's loss, heirs asked that zone first for a third of each log](bugs/heirs-ask-the-lost-zone.md) | partly fixed |
 | [Nodes that were added to a full cluster filled with copies whose originals were never freed](bugs/new-disks-fill-with-duplicates.md) | fixed |
 | [Two checks for an older store had become weaker](bugs/older-store-passes-weaker-checks.md) | fixed |
 | [A partition could hold several times its `retention.bytes`](bugs/partition-exceeds-retention-bytes.md) | fixed |
@@ -565,6 +586,13 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A carrier that moved while its heir was reading could leave a batch out of its member](bugs/heir-delivers-past-dropped-batch.md) | fixed |
 | [An exception in a task or a callback leaves work undone in silence](bugs/kb16-swallowed-exceptions.md) | fixed |
 | [After an accepted loss, a node that had a lost ledger couldn't be drained](bugs/drain-never-ends-after-loss.md) | fixed |
+| [After an accepted loss, records were given up that an absent node still had](bugs/absent-node-loses-last-copy.md) | fixed |
+| [After an accepted loss, a restore hid the records that were left](bugs/restore-hides-records-between-holes.md) | fixed |
+| [After a restore, disks filled in spite of the size limit](bugs/restore-fills-limited-disks.md) | open |
+| [A pause or restart of a drained node gave up the last copies](bugs/drained-copy-is-given-up.md) | fixed |
+| [Passing read errors on the last disk gave up its records](bugs/read-errors-give-up-copy.md) | fixed |
+| [Repair of a long ledger undid the acceptance of its loss](bugs/repair-undoes-accepted-loss.md) | fixed |
+| [`cleave table accept-loss` ended the store that it was writing to](bugs/accept-loss-stops-its-own-store.md) | fixed |
 | [After a restore, a topic that was once kept couldn't be read from its start](bugs/restore-blocks-lapsed-readers.md) | fixed |
 | [After a restore under a size limit, the status kept failing](bugs/restore-leaves-status-failing.md) | fixed |
 | [On BookKeeper, nothing was served after the restore of an old backup](bugs/old-backup-strands-bookkeeper.md) | fixed |
@@ -579,4 +607,15 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Coordinators stayed with a silent store member, although they had hung up on it](bugs/session-stays-with-silent-member.md) | fixed |
 | [A topic was never created or deleted if a node's answers took over a second](bugs/slow-answers-stop-topic-changes.md) | fixed |
 | [One missing receipt stopped every feed on a node](bugs/unreceipted-member-stops-other-feeds.md) | fixed |
+| [Stuck feeds could stop a healthy one](bugs/stuck-feeds-stop-others.md) | fixed |
+| [A member that could be read again sat out while its feed was idle](bugs/readable-member-sits-out.md) | fixed |
+| [One connection's commits for many topics grew dearer](bugs/commits-grow-dearer.md) | fixed |
 | [A split was aborted while its source was returning from a full restart](bugs/late-machines-abort-a-split.md) | fixed |
+| [`cleave mirror copy` left a removed setting on the copy](bugs/mirror-copy-keeps-removed-setting.md) | fixed |
+| [A copy that was deleted during `cleave mirror copy` lacked its beginning for good](bugs/mirror-copy-skips-after-deletion.md) | fixed |
+| [A node that wrote nothing didn't learn that the disks were full](bugs/idle-node-misses-full-disks.md) | fixed |
+| [kafka-python dropped an unlisted topic when it listed all topics](bugs/python-drops-unlisted-member.md) | partly fixed |
+| [Kafka Streams with a pattern couldn't use unlisted topics](bugs/streams-pattern-misses-unlisted.md) | partly fixed |
+| [What a client repeated while the disks were full was forgotten, so its held copy acted later](bugs/full-disks-forget-repeats.md) | fixed |
+| [With security, aiokafka still stayed at a stand-in](bugs/secure-aiokafka-stays-at-stand-in.md) | fixed |
+| [On full disks, Spring's and kafkajs's groups stopped reading](bugs/full-disks-stop-groups.md) | partly fixed |

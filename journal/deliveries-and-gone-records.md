@@ -32,6 +32,35 @@ So a finding that records have gone counts only if the archive is unchanged afte
 
 A notice for every such member would flood a new feed in an old cluster. Nothing records when an entry expired, so `Enrolment` finds every member's start at once, apart from the sweep that the feed's speed paces.
 
+## A thousand further seeds
+
+Seeds 100000 to 100999 failed twice. One was [a member that sat out for too long](bugs/readable-member-sits-out.md). In the other, `ReplayAudit` found a producer's last write a second later in the replay than at its owner.
+The log has one time for each entry, taken when that is sealed, so the two differ if a second begins in between. Dating an entry by its first append would make them agree, but would have later appends' producers forgotten early.
+So the audit now allows that one field to be a second later, and never earlier.
+
+## The leads of independent testing
+
+| lead | outcome |
+| --- | --- |
+| A consumer recreates a deleted feed, or a producer a lost carrier. | [Fixed](bugs/lost-carrier-becomes-a-topic.md). |
+| A leader with a pattern drops an unlisted topic. | [Fixed](bugs/pattern-leader-drops-unlisted-topic.md). Kafka Streams with a pattern reads a listed family's members and an unlisted one's feed, but [no unlisted member](bugs/streams-pattern-misses-unlisted.md). |
+| Expiry takes a carrier's undelivered batch. | [Fixed](bugs/carrier-confirms-undelivered.md), and drawn by the simulation. |
+| A waiting carrier holds others up. | Fixed for [clients and relays](bugs/own-client-waits-behind-carrier.md), and for [other carriers](bugs/carrier-stalls-other-carriers.md). |
+| A wide feed exhausts a heap, or a huge record breaks a feed's readers. | [Both](bugs/wide-feed-exhausts-heaps.md) are [fixed](bugs/huge-record-wedges-feed.md). |
+| A new feed revives compacted values, or skips what expires meanwhile. | [Both](bugs/new-feed-revives-compacted-values.md) are [fixed](bugs/feed-skips-expired-backlog.md). |
+| A rewrite hides a loss from a feed, or a lost index takes whole records. | [Both](bugs/rewrite-hides-loss-from-feed.md) are [fixed](bugs/lost-index-takes-whole-records.md). |
+| A member promises on full disks. | `MemberHandler` refuses before it looks at the mark. The simulation fills the disks. |
+| A missing receipt stops other feeds. | Fixed for [one feed](bugs/unreceipted-member-stops-other-feeds.md), and for [many](bugs/stuck-feeds-stop-others.md). |
+| A member never forgets marks. | [Fixed](bugs/member-refuses-carrier-for-good.md). |
+| Partitions that go with their owner after an accepted loss are never made again. | It didn't show in 500 seeds of `LossSimulationTest.partitionsThatGo…`. |
+| Sarama, kafkajs and BookKeeper. | Both clients wrote through a carrier with a feed while each node was killed once, on each engine. Members and feed had all 32,759 records, once and in order. |
+| A quota of topics. | With a quota of 30, a carrier made 29 members and refused 91 records. |
+| Nodes at their limit of memory, and colliding hashes. | A carrier took 220,001 new members, and refused the later twin and the next 4,000. The feed had exactly the acknowledged records. |
+
+Independent testing then played the rest on real processes, at 384cd3f8. Carriers lost none of 144,000 acknowledged records under a short retention or a size limit, and none of 23,156 on full disks with a kill.
+A feed was declared anew ten times of ten, also beside a consumer that may create topics. Records just under 16 MiB broke neither a search by time nor compaction. Three runs with accepted losses didn't show partitions that are never made again,
+but may not have reached that trigger. Streams and Connect passed 63,941 events through three carriers and their feeds under 85 faults and changes of the ring, and none was missing.
+
 ## Wrong guesses
 
 - The simulation's compacted member at first stored nothing, since its batches had no keys. Each kind of member must now have had a record acknowledged.

@@ -33,7 +33,7 @@ Each was taken out in turn, and the simulation's 100 seeds and its scripted case
 | the deletion's wait | seed 1 |
 | the receipt's version of losses | a scripted case |
 | the feeder's proof of ownership | nothing at first, because a checkpoint's write stopped the deposed owner. A scripted case without checkpoints finds it. |
-| the new stamp when a receipt is replayed | nothing. It takes a copy that is resumed after its source has died. |
+| the new stamp when a receipt is replayed | no seed, since it takes a copy that is resumed after its source has died. `FeedExamplesTest` finds it. |
 
 **A wrong turn.** The backlog at first counted the bytes behind an open transaction. A transaction of over 256 MiB would then have had its own appends refused until it timed out. That was seen while reading, and such bytes no longer count.
 

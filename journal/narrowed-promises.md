@@ -48,6 +48,22 @@ Where a caveat hid a loss, a leak or a wrong answer under default settings, the 
 | 15 | A carrier's record is in its member, unless that is deleted meanwhile. | The pages agree. The two calls overlap, so either order is right. |
 | 16 | A feed has each record once, but only a notice for some. | The page names the cases beside the promise. [The silent ones](README.md#bugs) were mended. |
 | 17 | A token sees only its prefixes, but a feed shows its whole family. | The pages agree. Giving a token the feed is an operator's act, and `security.md` now says what it shows. |
-| 18 | A list is whole, but lacks unlisted families, and so does a second site. | `cleave mirror check` fails for them, their carriers and feeds are listed, and the guarantees name the exception. |
+| 18 | A list is whole, but lacks unlisted families, and so does a second site. | `cleave mirror copy` copies them, their carriers and feeds are listed, and the guarantees name the exception. |
 | 19 | Obsolete copies count against the size limit, and a rebuilt disk can hold twice the limit. | The rebuilt disk is [mended](bugs/rebuilt-disk-exceeds-limit.md), and so are [the obsolete copies](bugs/dry-run-misses-returning-disk.md). |
 | 20 | There are no transactions, but a feed's page promised how it treats them. | The sentence is gone. |
+
+## Since 3aceeb6
+
+A second reading compared the README, the guarantees, and the pages on zones, clients, their faults and the differences from Kafka with those of 3aceeb6. These sentences promised less than before.
+
+| what had become narrower | what became of it |
+| --- | --- |
+| The return of a zone that was only cut off or frozen was said to be enough only from level 6 on. | Restored for every level. |
+| A lost zone's 3 s left out directly connected stock clients. | Restored. The page names their wait as [a known issue](bugs/kb25-unreachable-owner.md). |
+| librdkafka's reordering in a move was listed among the faults that clients have on Kafka too. | The page now calls it [a known issue](bugs/plain-producers-reorder-in-moves.md). |
+| Spring Boot needs a setting in a tier of gateways. | It is [a known issue](bugs/tier-strands-spring.md). |
+| On BookKeeper, appends wait for Cleave's store once a bookie has failed. | It stays, as the cost of [a fix for a loss](bugs/stock-zookeeper-hides-new-bookies.md). |
+| A restarted store waits for drained nodes that haven't been seen to stop. | It stays, as the cost of [a fix for a loss](bugs/older-store-passes-weaker-checks.md). |
+| Batches with very many headers, renumbered batches and timestamps over a century ahead are refused. | They stay. Each is refused before any harm. |
+| The guarantees name unlisted families, a restored store's reclaimed ledgers, and a store member that restarts while another is down. | They stay. Other pages had each of these at 3aceeb6. |
+| The README's comparison has worse figures. | They are those of the newest run. |

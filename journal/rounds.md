@@ -39,7 +39,7 @@ three quarters dead, and the disk grew to 1.3 GB for 5 MB of live values. It now
   Independent testing found it by reading, and `ReclaimSimulationTest` then failed in 6 of 200 seeds.
 - **An owner trimmed by a retention that had been lengthened,** in 3 of 200 seeds, since that commit came only by gossip. A margin of 5 s hid that, until [a poll of the owners](polling-owners.md) took its place.
 - **Its own bounds had been eased** from 30 and 90 s to 900. With the first ones back, 3 of 1,200 seeds took 34 to 65 s for three rounds. All were busy, reading one batch in each round trip at the tiniest limits.
-  Those two bounds now leave out 2 ms for each record that is read, up to 18 reads of each. That is looser than the plain 30 s, but only for a rewrite that is at work.
+  The bound of 90 s is plain again. That of 30 s leaves out 2 ms for each record that is read, up to 18 reads of each. That is looser than the plain 30 s, but only for a rewrite that is at work.
 
 ## Planted bugs
 

@@ -41,6 +41,9 @@ back all 58,036,001 appends. The hosts took 1.2 of each server's cores on averag
   Nothing moves partitions off a machine that is slow but still heard.
 - The evictions during the founding were of starting JVMs that owned nothing yet. They cost no wait.
 
+A third run, on the final append path, has no verdict, because the results of one of its 37 load machines were lost. The others read back all their 56 million appends, and no healthy node was evicted.
+Its worst second was 96 ms during the split and **4,620 ms** later, and 54 of 120 seconds were over 100 ms. Only these figures were kept, and the cause is unknown.
+
 ## This version
 
 These runs were made one after another on the same 50 server VMs of 8 cores, with 37 load VMs of 4 cores. The hosts took up to 2.7 cores from

@@ -23,6 +23,8 @@ So do both if they have restarted, since only one disk may be bad. An entry that
 - To forget the mark only makes a closer ask for more. It is forgotten for a ledger of an earlier epoch, and for one that is written off, since the standby may then have the last copy.
 - An evicted node whose bookie still stores entries after 2 s counts again, at the price of one more ledger. Otherwise a node that only the coordinator can't hear would cost every log its spare. That wait doubles at each relapse.
 
+A ledger that begins while two of its nodes are evicted [has two standbys](bugs/second-zone-forgets-standby.md).
+
 ## What can't be had
 
 A store with members in the same three zones needs the returning zone's. Say that zone C is lost, then zone A, and that C returns with a restarted member. Zone B sees the same in two histories:

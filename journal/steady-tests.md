@@ -69,3 +69,8 @@ A Java producer gives up after waiting 60 s for a new topic. That build's lab al
 | the nodes and the store frozen for 62 s | failed, with warnings every 20 s |
 
 None of these was silent, so the guess is that the machine's disk stalled for a minute and held the lab's own process too. It isn't proved. The test is unchanged, and the lab now logs why a client gave an append up.
+
+## A command that timed out on an overloaded machine
+
+`SecurityIT.theHistoryNamesTheCaller…` failed once, because a coordinator didn't answer `cleave partition move` in time. That build shared 32 cores with other work, at a load of 180, and its classes took up to four minutes each.
+The coordinators logged nothing. The load is the likely cause, which isn't proved, and the test is unchanged.

@@ -80,7 +80,9 @@ and acts on that only if exactly one whole zone is silent. `LostHolderDetectorTe
 | 28 | 1,505 | 1,818 | **3,604** |
 
 Evictions had taken 1,816 to 2,014 ms. The third run also lost the store's leader, and its heirs took three times as long to read a megabyte. A busy machine would explain that, but it wasn't shown.
-So the 3 s still aren't always met. An earlier run, at a load average of 150 to 200, was 33 s behind before its fault.
+So the 3 s still aren't always met. An earlier run, at a load average of 150 to 200, was 33 s behind before its fault, and a later one at over 200 was 36 s behind.
+
+Reading the heirs' code then showed that [they asked the lost zone first](bugs/heirs-ask-the-lost-zone.md) for a third of each log.
 
 ## Stock clients
 

@@ -37,6 +37,12 @@
       <artifactId>lz4-java</artifactId>
       <version>1.11.2</version>
     </dependency>
+    <!-- So it does this one. It has no setting for zstd's window, which a mirrored record may need to be long. -->
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+      <version>1.5.7-17</version>
+    </dependency>
     <!-- Only for its file system that wraps another, under which the tests put a faulty disk. -->
     <dependency>
       <groupId>org.apache.lucene</groupId>

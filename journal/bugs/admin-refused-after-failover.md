@@ -23,4 +23,4 @@ Nor can the server [ask whether the caller is still there](late-request-without-
 **A later attempt.** We left stock clients' changes to the owner's record alone. The healthy client was then served, and so was the held change of `SenderTest.anEvictionVoidsTheConnectionsFromBeforeIt…`, so it was taken back.
 The same two runs can be made of a restart of all nodes, and of a failover below format level 2, where there is no record at all.
 
-**The tests.** `IdleAdminsTest.anEvictionClosesOnlyLibrdkafkasAdminConnections` shows the fix, and `anEvictionCostsNoOtherClientAChange` is expected to fail. The tester's script is clean.
+**The tests.** `IdleAdminsTest.anEvictionClosesOnlyLibrdkafkasAdminConnections` shows the fix, and `anEvictionCostsNoOtherClientAChange` is expected to fail, as is `LateTopicChangesTest.aRestartOfAllNodesCosts…`. The tester's script is clean.

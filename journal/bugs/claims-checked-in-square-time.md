@@ -10,4 +10,4 @@ Status: fixed.
 
 **What it costs.** A set of its keys, while a request with over 64 subjects is open.
 
-**The test.** `PrecedenceTest.aRequestWithManyStepsIsCheckedInLinearTimeAndStillYields` checks a request about 100,000 groups once for each of them.
+**The test.** `WideChangesTest` checks the answers to a deletion of 100,000 groups, but [not that its work is linear](../reviews-of-changed-checks.md).

@@ -1,6 +1,6 @@
 # Nodes that are cut off together go on acknowledging after an accepted loss
 
-Status: fixed.
+Status: partly fixed.
 
 Found by the project's own reasoning, and listed as a known limit. `cleave table accept-loss` or a restore gives up ledgers that the store doesn't
 know. A node that hears nothing of that goes on writing to such a ledger.
@@ -23,7 +23,7 @@ store is merely away, when appends are promised to go on. A lease would trust a 
 A writer that was passed over all the same reports what it acknowledged once it is back. [The design](../witnesses-of-a-loss.md) says what is left, and the guarantees state that as a limit.
 `SilentNodesRefusalTest` has the refusals, `GivenUpWriterTest` the report, and `CutOffNodesIT` both with real processes.
 
-**The gap after the answer.** A review noted that a node could be cut off just after it had answered. So `table accept-loss` now bars the store and calls a second time. A node answers that call only once its thread has stopped for good, and then exits.
+**The gap after the answer.** A review noted that a node could be cut off just after it had answered. So `table accept-loss` now bars the store and calls a second time. A node answers that call only once its thread has stopped for good. Its process exits [once the epoch has begun](accept-loss-stops-its-own-store.md).
 The first call still changes nothing, so a refusal there costs no node. A refusal at the second leaves the cluster stopped until the command is repeated. `SilentNodesRefusalTest.aNodeThatIsCutOff…` and `aNodeAnswersItsDismissal…` show both halves.
 
 A node that is wrongly declared stopped, or whose firewall rejects connections, can't be told from a stopped one: the command receives the same bytes. Trusting no refused connection would only have every operator declare every node.

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** A chain lists a copy until three others are sound, and a lost ledger never gets those.
 
-**Fix.** A drain doesn't count a copy that was given up. That alone would have made things worse, since a read knows an entry to be lost only when all of its nodes have denied it. So reads don't wait for such a node either.
+**Fix.** A drain doesn't count a copy that was given up. That alone would have made things worse, since a read knows an entry to be lost only when all of its nodes have denied it. So reads don't wait for such a node either, [below level 6](absent-node-loses-last-copy.md).
 
 **Test.** `GivenUpDisksTest.aNodeWhoseCopyWasGivenUp…`.
 

@@ -4,7 +4,7 @@ Status: fixed.
 
 **Found by** independent testing.
 
-**How it showed.** All nodes were down for 25 s. Records of default librdkafka producers were then stored up to 1,000 places ahead of earlier ones.
+**How it showed.** All nodes were down for 25 s. Records of default librdkafka producers were then stored up to 1,000 places ahead of earlier ones. A shorter outage did it too, if it crowded the gateway's memory.
 
 **Cause.** The gateway gave up the waiting batches, and then read later ones from the socket and kept those. [It stopped a connection](gateway-reorders-in-failover.md) only when a batch's fate was in doubt.
 

@@ -29,6 +29,8 @@ So the owner refuses a new epoch's first batch for good if it has the count and 
 - A batch is refused in one epoch only. If it comes again after that, the application has sent it anew, and a loop that insists on a record would otherwise never end.
 - A producer that has sent equal batches is exempt. Each refusal raises its epoch for all its partitions, so they could refuse each other's first batches for ever.
 
+The owner now goes by the producer's own timestamps [where it knows them](new-record-called-renumbered.md).
+
 **What that costs.** The send fails with `UNKNOWN_SERVER_ERROR` although its records are stored, where it succeeded and stored them twice. That application has just had another send fail.
 A stock producer takes 16 bytes more in each topic, and from level 6 on about 6 more when stored.
 

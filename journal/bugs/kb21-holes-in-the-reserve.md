@@ -50,10 +50,38 @@ The cost is a deeper tree for what is written meanwhile. These are counts from t
 | 20,000 | 1.8 | 10 and 32 | 21,390 and 23,017 |
 | 6 million | 6.4 | 2,930 and 3,024 | 6.4 and 10.0 million |
 
-`TopicLimitTest.aFailoverFindsRoomAfter…` failed before and passes now, and `EarlyNodeExamplesTest` has the index itself. The simulations of families, carriers, kept topics and losses also passed once with every node folding at 30 bytes.
+`FailoverReserveTest.aFailoverFindsRoomAfter…` failed before and passes now, and `EarlyNodeExamplesTest` has the index itself. The simulations of families, carriers, kept topics and losses also passed once with every node folding at 30 bytes.
 
-**Other growth can still reach the reserve. This is open.** That is each topic's second to fourth producer, [tenants' allowances](tenant-fills-topic-memory.md) and groups' offsets. None can be moved to the log, since each request needs it.
-Refusing them at the limit [was tried](tenant-fills-topic-memory.md), and refused every restarted writer after a failover. Counting them from the start fails as it did for indexes. `TopicLimitTest.andAfterEachHasHadFourProducers` is expected to fail.
-A node's last topic also passes its limit, so a full node's single partition just fails to fit into another full node's reserve.
+**Topics' further producers and groups' offsets grew into the reserve. Now they stop** (`GrowthRoom`). They could take a node to two and a half times its limit, and a node's last topic passed the limit too.
 
-Known issue: when nodes are near their limit of topics, a failover can wait for memory, because topics' further producers and groups' offsets can grow into the reserve. No record is lost. Add nodes or memory before `cleave status` shows nodes near their limit.
+| option | verdict |
+| --- | --- |
+| Refuse them at the limit. | [Tried before](tenant-fills-topic-memory.md). It refused every restarted writer after a failover. |
+| Count four producers for each topic from the start. | It fails as it did for indexes. |
+| Refuse new topics sooner, and let growth use the rest. | Not built. A cluster near its limit would be refused topics after an upgrade, and moves fill a node to the limit anyway. |
+| Let an heir that has only grown take all of another such node, up to five eighths of its heap. | Built and undone. With a heap of 256 MB, an heir at 2.42 limits served appends, but independent testing ended it with one list of all topics. One at 1.97 survived that. A wait is better than that. |
+| **Allow 7/32 of the limit for growth, which leaves room for one node among two heirs.** | Chosen. |
+
+Two nodes at 1.25 limits have 1.5 left, so a third always fits if none of its partitions takes over a quarter of a limit.
+An heir's room for growth begins above what it holds, so its writers can restart. A restart renews only tenants' assured parts, as below. A tenant must leave a third of what it has taken, or one neighbour could use the room up.
+
+With real processes and heaps of 256 MB, three full nodes had 77,091 topics each, and every topic was offered four producers. They grew to 1.92 limits at dd0c27e, and to 1.22 with the fix. With eight partitions each, two heirs then took all of a killed node, and held 1.83 limits.
+
+**Cost.** In that run only 36% of the topics got a second producer, and none a third. A restarted writer counts as a new one, so on a full node it can wait for a day, or until an operator adds memory.
+A node that has grown beyond its limit in one or two large partitions still finds no heir, as `FailoverReserveTest.norIfAGrownNode…` shows, which is expected to fail.
+
+`FailoverReserveTest` and `ProducerMemoryTest.soDoTheFirstFew…` have the cases.
+
+**The first version let one tenant stop another,** as independent testing found. A neighbour's commits that are never refused used the room up, and every other tenant's new producers and offsets were refused.
+Each tenant, and the topics of none, now get an equal part of a quarter of the room whatever the others hold. That can come out of the reserve. `ProducerMemoryTest.andSoDoANeighboursCommits…` failed before.
+
+**What is never refused can still reach the reserve. This is open.** A 32nd of the limit is left for it. Beyond that, a failover may find no room.
+
+| growth | why it isn't refused |
+| --- | --- |
+| A commit of known and new partitions together, or of longer metadata | A consumer commits all its partitions at once, so a refusal would stop those that it has. An answer for each partition wasn't built, and by Java's interface a partly refused commit fails too. |
+| Members and their assignments | A consumer that restarts could no longer join. |
+| A group's starting points | It could skip records without them. |
+| A topic's first stock producer, which adds 104 bytes, and its archive | The topic has been admitted, and couldn't be written or kept. |
+
+Groups' own limits still bound the first three. `FailoverReserveTest.butNotAfterCommits…` is expected to fail.

@@ -16,7 +16,7 @@ and that after a failover at level 1 a static member's repeated join brought it 
 While an old node is live, new nodes refuse deletions of records and topics, and edits of settings (`UpgradeHold`). They also delete no records for an old gateway. An old node makes a change only once every node has answered its news,
 so new nodes leave news of edits and of topics' deletions unanswered. When the mix ends, older connections can change no topic. At level 1 an heir also doubts a static member's join over an older connection.
 
-**Cost.** Those changes wait for the end of the upgrade, and so do the clients of `lab/upgrade.sh` that make them. At an old node, a change that finds its topic missing times out too.
+**Cost.** Those changes wait for the end of the upgrade. At an old node, a change that finds its topic missing times out too.
 
 **The second fix.** An old owner couldn't be held for commits and deletions of records. It tells nobody of a commit before it stores it, and its news of a deletion is a hash like that of a creation.
 It refuses a direct connection from before a move, but a gateway's client only if it has heard that the client has gone on. So at level 1 a new node now sends that news in the old build's words (`FirstLevelNews`),

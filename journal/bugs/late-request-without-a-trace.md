@@ -40,7 +40,7 @@ Refusing Metadata would close producers' connections, and a producer that is sti
 
 **What we ran.** With the link from one node to another cut, edits at both were confirmed before the fix, and failed after 10 s with it. With a third node paused, an edit took 1 s.
 
-**The tests.** `StockSimulationTest`, `LateTopicChangesTest`, `LateGroupChangesTest`, `MovedGroupIT` and `RestartedNodesIT` show what was closed. `LateChangeIT.anEditThatNobodyRepeatedIsServedAtAnotherNode` shows what is left.
+**The tests.** `StockSimulationTest`, `LateTopicChangesTest`, `LateGroupChangesTest`, `MovedGroupIT` and `RestartedNodesIT` show what was closed. `LateChangeIT.anEditThatNobodyRepeatedIsServedAtAnotherNode` and `LateTopicChangesTest.aDeletionToTheEnd…` show what is left.
 
 **On Kafka.** An unrepeated deletion to the end hides newer records on a real Kafka 4.4 too, as `RecordsOracleIT` [shows](../playing-against-kafka.md). So the rest is [documented as the clients' behaviour](../../docs/reference/client-faults.md#late-requests).
 

@@ -1,6 +1,6 @@
 # One lost record of a compacted topic stopped expiry in the whole cluster
 
-Status: fixed.
+Status: partly fixed.
 
 **Found by** a review of the documents.
 

@@ -19,6 +19,12 @@ Simply removing the wait would let a few small appends fill the disks with copie
 That budget was 256 KB/s however large the disks were, and only the node's log said when it ran out. It now grows with the disk's spare room and with a shorter reclaim age, and the status reports a miss.
 A terabyte that is half full, with a reclaim age of a day, allows a burst of 27 GiB and as much again each day. `PassBudgetTest` checks that, and that passes leave half of the spare room.
 
+**A pass began only when the lag had passed,** so it always ended late, by up to two passes. The wait also began only after `min.compaction.lag.ms`, so the two lags added up.
+A pass now begins early by three times the last one's duration, and the shortest lag counts as a part of the longest. What a pass may remove hasn't changed, so nothing goes early.
+
+With a lag of 60 s, a simulated pass with slow reads ended after 77 s, and one with a shortest lag of 20 s after 81 s. Both cases in `SlowRewriteTest` failed before, and now end in time.
+It costs more passes where they take a good part of the lag, or where the two lags are close. The least wait and the budget still bound them. A pass that is much slower than the last can still be late.
+
 **What is left,** and what was considered for it. None of these was built.
 
 | option | why not |

@@ -17,4 +17,4 @@ Status: fixed.
 
 Turning MirrorMaker's copying of offsets off, and leaving all of it to the command, would have been simpler. But a site whose operator doesn't run the command would then have no offsets at all.
 
-**Tests.** `SecondSiteIT` covers the settings and the rewind, and `MigrationIT` the page's steps. Only the scripts of independent testing show the others.
+**Tests.** `SecondSiteIT` covers the settings and the rewind, and `MigrationIT` the page's steps. `MirrorCommandsIT` covers the topic that was made anew, the topic without a commit, `heartbeats`, and both mistakes of the check.

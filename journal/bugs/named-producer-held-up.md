@@ -23,3 +23,5 @@ Known issue: while a topic has had no owner for over 4 s, a client may get no me
 
 **Why no smaller fix exists.** Take a topic of one partition whose owner has stopped, and the same cluster in which that topic was never created or was just deleted. Every other node has the same state in both, so any answer about it is wrong in one of them.
 Leaving the topic out of the answer is taken as its deletion by the same consumers. So it takes a second stored copy, with a second write in each creation and deletion.
+
+**The attempt.** We answered every such request after 4 s, with an error for the topic without an owner. A running librdkafka consumer then [lost its partition and skipped a record](rdkafka-consumer-stalls-after-outage.md), so this was taken back.

@@ -28,4 +28,7 @@ In two of three runs with kills, three full disks of 400 MiB and three new ones 
 
 **A wrong step.** Packing first wrote all files' remains into one. In one seed of 100 that file was the whole disk, so no move could make an eighth of it unused. Each packed file now ends at once, and 130 seeds passed.
 
+One real run with kills had no verdict, with two disks still nearly full, and its logs are gone. Its faults were played twice more, and both runs were healthy within a minute of the last. 200 further seeds passed too.
+The records there take nearly all that six disks hold without a warning, so a disk can be nearly full for a while after each repair.
+
 **Cost.** Packing copies up to seven bytes for each that it frees, and doesn't keep to repair's pace. As after a move, the new file stays for a reclaim age. A returning disk that is filling no longer keeps a fourth copy.

@@ -6,7 +6,7 @@ Status: partly fixed.
 
 **Cause.** librdkafka's log shows it. It hears of the new leader while batches are still on their way to the former one, and sends the next ones there at once. The earlier ones are then refused, and stored behind them.
 
-**The first fix.** A connection that has carried batches without sequence numbers is shown a moved partition without a leader for 200 ms (`LeaderChanges`). The client holds its records back meanwhile, and the refused ones return to their places in its queue.
+**The first fix.** A connection that has carried batches without sequence numbers is shown a moved partition without a leader for 200 ms. The client holds its records back meanwhile, and the refused ones return to their places in its queue.
 It gets no hint at the new leader in a refusal either.
 
 Five producers wrote to six partitions each while routing partitions were moved for 70 s, on a crowded machine. Each row is one run.
@@ -17,6 +17,8 @@ Five producers wrote to six partitions each while routing partitions were moved 
 | after | 174 | 2 | 18 |
 
 **Its cost.** Such a producer asks for metadata once more in a move, about 250 ms later. In the second run, a partition's waits of over 0.2 s had a median of 0.5 s, and the longest was 4.3 s. They weren't measured in the first.
+
+That was only a guess at the time. It also begins again at each node that the client asks, so on 12 nodes a move held such producers for 1.4 to 2.4 s.
 
 **The second fix** adds the owners' word, on any of the client's connections (`NewLeaders`). Reading the code also gave a second cause: a new owner that takes over 250 ms to bring a range in refuses the first batch and stores the next.
 The leader is now withheld until the new owner serves the range, and the former one has answered the client's batches and refused none for 200 ms. A silent owner is waited for until 3 s after the move.
@@ -29,6 +31,9 @@ The same producers ran for 45 s, while one end of each move was paused for 450 m
 | asking only live owners | 10 in 18 moves | 2 in 21 moves |
 | asking frozen ones too | 0 in 28 moves, with no eviction | 0 in 24 moves, with no eviction |
 
+**Taking the first fix out** (`LeaderChanges`) cut the waits on 12 nodes to 0.6 to 0.8 s, but was undone. The order then broke once in 100 moves without a fault, and once in 29 with pauses and an eviction. Neither cause was found.
+With the first fix in, it held in 94 moves without a fault. That is too few to show that those causes are covered.
+
 **A wrong guess** was that an evicted owner needn't be asked. The pauses had some evicted, with batches in their sockets. One that still takes connections is now waited for, for 10 s, but only by a connection that has carried such batches.
 
 **Cost.** For six minutes after a move, Metadata from librdkafka and from unknown software waits for a round trip to the former owners, and for 400 ms if one is silent. A plain producer whose timeouts are below 10 s can wait that long for a frozen owner's heir.
@@ -37,7 +42,7 @@ The same producers ran for 45 s, while one end of each move was paused for 450 m
 
 | option | verdict |
 | --- | --- |
-| The former owner passes batches on. | They would race the direct ones. |
+| The former owner passes batches on. | They would race the direct ones. [An attempt for Java](java-acks-one-reorders-in-moves.md) held those back, and was undone. It allowed the network the same 200 ms, and needs a client that pauses when asked, which librdkafka doesn't. |
 | Both owners close the client's connections. | It reconnects and sends again, and a reconnection can't be told from another client with the default id. |
 | A home node for every librdkafka client. | Its first request doesn't show that it is such a producer, so all would pay a hop. A home also changes when nodes come and go, with the same race. |
 | Wait for a frozen owner until the client's timeout. | No request states that timeout, and lowering it is how direct clients get over a freeze. |
@@ -46,4 +51,4 @@ kafka-python 2.3 gets the same treatment, but wasn't run.
 
 **Tests.** `LeaderChangesTest`, and `NewLeadersTest`, whose last test is expected to fail.
 
-Known issue: A directly connected producer that retries without idempotence, as librdkafka's does by default, can store records out of order after a fault: when an owner stays frozen for over 10 s or is cut off, or when the network holds a batch or its refusal for over 200 ms during a move. Set `enable.idempotence=true`, or use a gateway.
+Known issue: A directly connected producer that retries without idempotence, as librdkafka's does by default, can store records out of order after a fault: when an owner stays frozen for over 10 s or is cut off, or when the network holds a batch or its refusal for over 200 ms during a move. A rare case without a fault isn't ruled out. Set `enable.idempotence=true`, or use a gateway.

@@ -1,6 +1,6 @@
 # After a group's move, librdkafka's admin client crashed when it listed the offsets, and couldn't change them
 
-Status: fixed.
+Status: partly fixed.
 
 **Found by** an independent tester of the clients.
 
@@ -18,6 +18,9 @@ commits without a member, and deletions of offsets and groups (`ChangeRelay`). I
 it would from Kafka, and the connection is closed. The client's next call then succeeds. A question or a change of over 128 KiB, which is about 3,000 offsets, wasn't passed on at first. Those of up to 5 MiB now are, at 16 MiB a second (`RelayAllowance`).
 
 **Why the first refusal stays.** In one run a client rewinds a group, its request and its hang-up are held up, and the group moves and goes on committing. In the other it is idle through the move, and then rewinds. The node gets the same bytes over the same connection, and passing both on would let the abandoned rewind act.
+
+**The attempt.** We passed such a change on all the same, under the present ring, and left it to the owner's record. The idle client was served. But on real processes, a commit of 6 that came late over a connection from before the move
+then undid another client's confirmed commit of 70, so this was taken back.
 
 **Test.** `FormerCoordinatorIT.theNodeThatAGroupHasLeftStillGivesItsOffsets` fails without either fix.
 

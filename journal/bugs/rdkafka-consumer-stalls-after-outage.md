@@ -16,4 +16,12 @@ Status: partly fixed.
 Answering with an error before the tries are used up would wake it. But a running consumer sends the same request, and [loses its positions](slow-failover-skips-rdkafka.md) at that answer. Only [a second copy of every topic](../metadata-in-an-outage.md) would end it.
 `OwnerlessTopicsTest.librdkafkasLastTryIsAnswered` is expected to fail. It shows the server's side, since the client's takes three minutes.
 
+**The attempt.** We answered with that error after 4 s, and ran two consumers of librdkafka 2.0.2 through a gateway, while their topic had no owner for 45 s. A `socket.timeout.ms` of 6 s used their tries up sooner.
+The stall ended, but a record was skipped, so this was taken back. Each row is one run.
+
+| | the consumer that joined meanwhile | the one that was running, without a commit |
+| --- | --- | --- |
+| the request is held | read none of 50 records in 40 s | kept its partition, and read all 50 |
+| it gets an error | read all 50 | lost its partition, and read 49 |
+
 Known issue: A librdkafka consumer that joins while one of its topics has no owner for over 3 minutes may read nothing for up to 5 minutes after that has ended. Restart it, or lower `topic.metadata.refresh.interval.ms`.

@@ -3,7 +3,7 @@
 Status: partly fixed.
 
 Known issue: librdkafka's admin client can get `NOT_CONTROLLER` for a topic's deletion although nothing has failed. It happens after the controller has moved, if the client already had a connection to the new one or to a gateway,
-and that wasn't closed in time. It also happens once after another client has deleted the same name. Nothing is deleted then. Call again, and it succeeds.
+and that wasn't closed in time. It also happens once after another client has deleted the same name. Nothing is deleted then. Call again. An admin client that is made from a producer or a consumer can stay refused until that refreshes its metadata.
 
 **Found by** an independent tester, as a lead.
 
@@ -31,6 +31,10 @@ A client that finds no spare gets a new connection, which the controller backdat
 
 So a client that never rests is no better off, and can be refused several times in one move, since it connects again before the gateway has reached the new controller.
 
+Independent testing later had a direct client repeat a deletion every 0.3 s after a move. All its 87 and 94 calls in 30 s were refused, while with gaps of 2 s the third succeeded at the latest.
+It keeps the former controller until it loses a connection, and that closed only idle ones. A node that isn't the controller now closes such a client's connection after each refused deletion.
+The same case had 95 refusals in 30 s before that, and at most two in each of four moves after it, or three with gaps of 10 ms. A connection that has carried records or a member's requests stays open, since it could lose their answers.
+
 The price is that [clients that never delete are disconnected too](gateway-closes-admins-that-never-delete.md).
 
 **Why another client's deletion of the name can't be told apart.** In one run a client sends a deletion, which is held up together with its hang-up. Its operator deletes the topic with another tool, and a new topic of that name takes records.
@@ -46,4 +50,4 @@ One that was given up during the move, and not repeated, leaves no name behind. 
 A gateway also closes the connection, without an answer, if it hears of the move just after passing a deletion on. A test that expected only `NOT_CONTROLLER` there failed in 1 of 15 runs. It now takes either, and watches the new topic for 2 s.
 Somebody else checked that change. The hang-up is right, since the deletion's outcome is unknown then. But the test no longer demanded any refusal, so it now sends a second late deletion once the gateway has reached the new controller, which must get `NOT_CONTROLLER`.
 
-**Tests.** `IdleAdminsTest.aNewControllerClosesThoseThatHaveChangedATopic` and `LateDeletionIT.aGatewayClosesLibrdkafkasIdleConnectionOnceTheControllerHasMoved` show the first fixes. Two more tests of `LateDeletionIT` fail without the later ones, and with `ControllerTest` they check that a stamp lets no late deletion through. `RecentDeletionsTest.aHealthyClientMayDeleteANameThatAnotherHasDeleted` is expected to fail.
+**Tests.** `IdleAdminsTest.aNewControllerClosesThoseThatHaveChangedATopic` and `LateDeletionIT.aGatewayClosesLibrdkafkasIdleConnectionOnceTheControllerHasMoved` show the first fixes, and `LateDeletionIT.butClosesThatOfLibrdkafkaAfterTheRefusal` the last. Two more tests of `LateDeletionIT` fail without the later ones, and with `ControllerTest` they check that a stamp lets no late deletion through. `RecentDeletionsTest.aHealthyClientMayDeleteANameThatAnotherHasDeleted` is expected to fail.

@@ -28,13 +28,13 @@ correlation id. But those ids count on from one connection to the next, so a con
 At first only members were guarded. An independent tester of the clients had also found that a gateway's restart undid confirmed commits. In three more restarts, 0 of 48 members' commits were undone, but 22 of 24 of
 consumers that assign their own partitions. With those guarded too, none of their 24 was, nor any of the 46 members' commits that were confirmed.
 
-**Cost.** A consumer or an admin client that commits and then rewinds, both within 5 s of reconnecting, has the rewind refused, and must ask again later. The application may hear of the older commits' refusal, where it was told of a success.
+**Cost.** A consumer or an admin client that commits and then rewinds, both within 5 s of reconnecting, has the rewind refused, and must ask again later. `RepeatedCommitsTest.aRealRewindIsServed…` is marked for that. The rewind has the same bytes as an older commit's repeat, so serving it brings the bug back. The application may hear of the older commits' refusal, where it was told of a success.
 
 **Why the rest stays.** An older commit that follows a rewind is higher, and so looks like progress.
 Delaying the answer to the greeting, so that the repeats are due first, wasn't built: in librdkafka's source a new commit can still pass those that waited for a
 coordinator. Refusing every commit for some seconds after each failover would close the gap, and would fail far more commits than it saves. Newer versions of librdkafka weren't tested.
 
-**Tests.** `RepeatedCommitsTest`, of which `afterReconnectingAHigherCommitIsTakenForProgressEvenAfterARewind` shows the rest, and `MovedGroupIT.librdkafkasOlderCommitUndoesNoYoungerOneAfterItHasReconnected`,
+**Tests.** `RepeatedCommitsTest`, of which `afterReconnectingAHigherCommitIsTakenForProgressEvenAfterARewind` and `aRepeatThatComesAfterTheGuard…` show the rest, and `MovedGroupIT.librdkafkasOlderCommitUndoesNoYoungerOneAfterItHasReconnected`,
 which fails without the fix. They replace a test of the group's coordinator, which knows nothing of connections.
 
 **On Kafka.** A real Kafka 4.4 does the same after a rewind, and also lets a lower commit undo a higher one, as `RecordsOracleIT` [shows](../playing-against-kafka.md). So it is [documented as behaviour](../../docs/reference/client-faults.md#commits-and-rejoining), and the tests assert it.

@@ -13,7 +13,7 @@ only while most nodes are away.
 
 **The cost.** None.
 
-**The test.** `LimitsOfTheCheckTest.aRestartedStoreIsNotUsed…` is expected to fail.
+**The test.** `LimitsOfTheCheckTest.aRestartedStoreIsNotUsed…`.
 
 **What was run.** Only that test.
 

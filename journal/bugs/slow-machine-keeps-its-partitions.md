@@ -11,7 +11,7 @@ it moved 46 times in five minutes, and took everything else on each machine alon
 
 **Fix.** `SlowMachines` empties a machine after 30 s of lateness, unless its partitions may be the cause. It leaves one with over twice the others' load alone. If the lateness follows the partitions that it moved, both machines are excused.
 Excusing only the second didn't suffice: the rebalancer gave the partition back, and it moved seven times in 15 minutes. It now moves twice at most.
-A failover or a drain that is under way gets the slow machine back, since it may need that memory.
+A failover or a drain that is under way gets the slow machine back, since it may need that memory. It must also be [far later than the others](crowded-machines-emptied-in-turn.md).
 
 **Tests.** `MachineHealthTest`, for a slow machine, a partition that slows each owner down, and the excuses.
 

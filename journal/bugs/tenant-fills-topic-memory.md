@@ -14,8 +14,10 @@ Groups that belong to no tenant now stop growing when they alone fill the limit.
 
 **Test.** `ProducerMemoryTest`, and `TopicLimitTest.newProducersCannotFillTheHeapEither`, which used to demand that producers may take the reserve.
 
+The tester's script later failed in its set-up. On a secure port its client sent no greeting, so it was [taken for Sarama](../home-nodes.md) and shown one node as every leader. With a greeting it passes, and still shows the bug on 3aceeb6.
+
 **Cost.** New producers are refused sooner, and a tenant that has used up its room may wait a day for its old ones to be forgotten. On a full node the allowances come out of the reserve, and on a nearly full one they can take the last room for new topics.
-A node that has used over a quarter of its limit goes over its topics every 20 s. Each topic's first four producers, groups' offsets and indexes [can still grow into the reserve](kb21-holes-in-the-reserve.md).
+A node that has used over a quarter of its limit goes over its topics every 20 s. [A later fix](kb21-holes-in-the-reserve.md) limits what the allowances, and each topic's first four producers, take of the reserve.
 
 **Wrong guesses.** Stopping everybody at the limit looked enough. But an heir is often over its limit, and would have refused every writer that restarted after the failover.
 

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** The Kafka, admin and metrics ports have [the peer port's turns](tls-hellos-evict-nodes.md): with over four unfinished handshakes on a thread, they get 5 ms at a time, one address after the other. The bookie's port has the peer port's limit. A flood still costs CPU time, and one from a caller's own address can still push out that caller's handshake. No server can tell those two apart before the handshake.
 
-**Test.** `HandshakeTurnsTest`, and `SlowHandshakesIT` for the ports themselves. The delay of appends under a flood was not measured.
+**Test.** `HandshakeTurnsTest`, and `HelloCrowdTest` for the ports themselves, which fails at each if handshakes take no turns. The delay of appends under a flood was not measured.
 
 **Cost.** A crowd of real logins takes a fifth longer.

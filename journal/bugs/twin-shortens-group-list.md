@@ -18,6 +18,6 @@ If node 1 gives no groups, the twin's list is short. If it gives them all, librd
 For the same reason a node that can't learn whether the lowest has answered must risk a repeat or a gap, and failing is no way out, since librdkafka forgets one node's error when another answers later. It risks the repeat.
 A gateway gives the whole list in one answer, and has neither fault.
 
-**Tests.** `GroupSharesTest.aClientThatDoesNotKnowOfTheListerIsNotTakenForItsTwinWhoseCallIsOver` and `norForATwinInTheMiddleOfItsCall` show the fixes, and `norForATwinThatStallsAfterAskingTheLister` is expected to fail.
+**Tests.** `GroupSharesTest.aClientThatDoesNotKnowOfTheListerIsNotTakenForItsTwinWhoseCallIsOver` and `norForATwinInTheMiddleOfItsCall` show the fixes, and `norForATwinThatStallsAfterAskingTheLister` and `aClientThatAsksTheReturnedListerLast…` are expected to fail.
 
 Known issue: Soon after the lowest node's restart, a direct list of groups can be short if another client on that host, with the same `client.id`, stalls for over 250 ms in the middle of its own. librdkafka and kafkajs can show a group twice around a restart. List groups through a gateway.

@@ -18,6 +18,9 @@ public final class ListTags {
     /** A broker's setting with the prefixes that Kafka's list leaves out, with spaces between them. */
     public static final String UNLISTED_FAMILIES = "unlisted.families";
 
+    /** A broker's setting whose value changes with every restore or accepted loss. It is absent until the first. */
+    public static final String LAST_LOSS = "last.loss";
+
     /** No name has a space in it. */
     private static final String SEPARATOR = " ";
 

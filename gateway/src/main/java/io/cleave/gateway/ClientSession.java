@@ -262,7 +262,8 @@ final class ClientSession implements InnerGateway.Session {
     }
 
     private void greet(Upstream upstream, KafkaRequest request) {
-        greeting.answer(request, Objects.requireNonNullElse(upstream.queryEngine.clusterId(), ""), SingleBroker.ID);
+        greeting.answer(
+                request, Objects.requireNonNullElse(upstream.queryEngine.clusterId(), ""), upstream.tier::isKnownAs);
     }
 
     private void produce(Upstream upstream, KafkaRequest request) {

@@ -15,9 +15,13 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A Kafka port whose requests are served by the cluster's nodes. It holds the ring, and stores nothing. */
 public final class Gateway implements Monitored, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
+
     private final EventLoopGroup loginThread = Sessions.newThread("gateway-login");
 
     /** A busy thread would take its own work for a pause. */
@@ -29,6 +33,10 @@ public final class Gateway implements Monitored, AutoCloseable {
     private final Upstreams upstreams;
     private final KafkaPort port;
     private final ClusterProbe cluster;
+    private final Isolation isolation;
+
+    /** For the login thread. */
+    private boolean hasStoppedListening;
 
     public Gateway(GatewayOptions options) {
         this.options = options;
@@ -37,12 +45,13 @@ public final class Gateway implements Monitored, AutoCloseable {
         sessions = new Sessions(options, PauseDetector.startedOn(pauseThread), crowdedBytes, false);
         upstreams = sessions.upstreams;
         cluster = new ClusterProbe(sessions.queryThread, options.bootstrap());
+        isolation = new Isolation(upstreams::knownNodes, node -> ClusterProbe.connects(loginThread, node));
         port = new KafkaPort(
                 options.limits(),
                 sessions.budgets(),
                 options.keys()
                         .map(keys -> new KafkaPort.Security(
-                                keys, new GatewayAuthenticator(upstreams, loginThread.next(), keys))),
+                                keys, new GatewayAuthenticator(upstreams, isolation, loginThread.next(), keys))),
                 sessions::newSession);
     }
 
@@ -56,7 +65,28 @@ public final class Gateway implements Monitored, AutoCloseable {
         }
         cluster.start();
         port.listen(options.listen());
+        var unused = loginThread.scheduleWithFixedDelay(this::listenUnlessCutOff, 0, 1, TimeUnit.SECONDS);
         return this;
+    }
+
+    /** Several clients try their next address only if this one refuses them. */
+    private void listenUnlessCutOff() {
+        try {
+            boolean isCutOff = isolation.isCutOff();
+            isolation.runRound();
+            if (isCutOff && !hasStoppedListening) {
+                LOG.warn(
+                        "No node has accepted a connection for {} s, so the gateway takes no clients until one does.",
+                        Isolation.ROUNDS);
+                port.stopListening();
+            } else if (!isCutOff && hasStoppedListening) {
+                port.listen(options.listen());
+                LOG.info("A node accepts connections, so the gateway takes clients again.");
+            }
+            hasStoppedListening = isCutOff;
+        } catch (RuntimeException e) {
+            LOG.error("The gateway will try again in a second", e);
+        }
     }
 
     /** Those that it was started with, and those that it has learnt of since. */

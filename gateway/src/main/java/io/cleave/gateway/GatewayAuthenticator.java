@@ -18,13 +18,15 @@ import java.util.concurrent.CompletableFuture;
  */
 final class GatewayAuthenticator implements Authenticator {
     private final Upstreams upstreams;
+    private final Isolation isolation;
     private final EventLoop thread;
     private final Login tls;
     private final TokenChecks checks;
 
     /** @param thread one that serves no client, since any stranger can cause a TLS handshake on it */
-    GatewayAuthenticator(Upstreams upstreams, EventLoop thread, Keys keys) {
+    GatewayAuthenticator(Upstreams upstreams, Isolation isolation, EventLoop thread, Keys keys) {
         this.upstreams = upstreams;
+        this.isolation = isolation;
         this.thread = thread;
         tls = new Login(new Credentials(keys.authorityFile(), "none"));
         checks = new TokenChecks(thread, this::probe);
@@ -48,6 +50,11 @@ final class GatewayAuthenticator implements Authenticator {
                 : CompletableFuture.completedFuture(Optional.empty()));
         var unused = verdict.whenComplete(Bugs.guarded((principal, failure) -> check.cancel(false)));
         return verdict;
+    }
+
+    @Override
+    public boolean canJudge() {
+        return !isolation.reachesNoNode() || upstreams.isAnyTokenInUse();
     }
 
     private CompletableFuture<Boolean> probe(String secret) {

@@ -113,7 +113,8 @@ final class Upstream implements ClientListener {
         transactionalAppends = appendEngine.start(router);
         deletions = queryEngine.start(transport -> new Deletions(queryEngine, SystemClock.INSTANCE));
         tier = new Tier(options.advertised(), newForwarder(), token != null);
-        lists = new TopicLists(newForwarder(), tier::brokerFor, responses, this::onQueryThread, shared.listThread());
+        lists = new TopicLists(
+                newForwarder(), tier::brokerForList, responses, this::onQueryThread, shared.listThread());
         appendEngine.stepSoon();
         queryEngine.stepSoon();
         shared.queryThread()

@@ -54,6 +54,10 @@ final class Upstreams {
         return byToken.containsKey(Optional.of(token)) ? Optional.of(accepted(token)) : Optional.empty();
     }
 
+    synchronized boolean isAnyTokenInUse() {
+        return !byToken.isEmpty();
+    }
+
     /** A node has accepted the token. */
     synchronized Upstream accepted(String token) {
         Entry entry = entryOf(Optional.of(token));

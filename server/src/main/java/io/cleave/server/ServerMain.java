@@ -21,6 +21,7 @@ import io.cleave.server.metrics.ProcessMonitor;
 import io.cleave.server.node.NodeRole;
 import io.cleave.server.peer.ClusterIdentity;
 import io.cleave.server.peer.Peers;
+import io.cleave.server.peer.SilentZoneWatch;
 import io.cleave.server.peer.StoredTable;
 import io.cleave.server.peer.TableFeed;
 import io.cleave.server.process.DescriptorTable;
@@ -224,6 +225,7 @@ public final class ServerMain {
         TableFeed feed = keep(TableFeed.start(config, peers, source, identity));
         // The first listener, so that no role is told of a table that fails this.
         feed.onChange(table -> LogEngine.checkSameAs(table, config));
+        peers.repeat(SilentZoneWatch.LOOK_EVERY, new SilentZoneWatch(peers, feed::current, store::suspectMember)::look);
         peers.repeat(REMIND_EVERY, () -> {
             List<Token> lost = verifier.lostRevocations();
             if (!lost.isEmpty() && feed.current().leader().fence() > 0) {

@@ -22,7 +22,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -128,9 +127,10 @@ public final class TableCommands {
 
     private static Backup take(
             StoreSession store, Config config, FirstMark mark, boolean evenIfBarred, boolean storeStays) {
-        Optional<BookKeeperMetadata> atRisk = storeStays ? Optional.empty() : BookKeeperMetadata.of(config);
-        Backup backup = Backup.take(
-                store, evenIfBarred, mark, () -> atRisk.ifPresent(metadata -> metadata.checkOutlives(store)));
+        if (!storeStays) {
+            BookKeeperMetadata.of(config).ifPresent(metadata -> metadata.checkOutlives(store));
+        }
+        Backup backup = Backup.take(store, evenIfBarred, mark);
         if (!backup.running() && OwnMembers.storeIdOf(store, config).isEmpty()) {
             StockCopies.checkAgreeWith(backup, config);
         }

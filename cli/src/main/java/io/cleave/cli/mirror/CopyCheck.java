@@ -2,82 +2,107 @@ package io.cleave.cli.mirror;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.cleave.server.admin.api.AdminException;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 
-/** Finds out whether MirrorMaker has copied all that its source had when this was made, into topics that will keep it. */
+/** Finds out whether all that some topics had when this was made has been copied, into topics that will keep it. */
 final class CopyCheck {
     private static final int MOST_KEYS_FOLLOWED = 500_000;
     private static final ObjectMapper JSON = new ObjectMapper();
 
     private final Site source;
     private final Site target;
-    private final String progressTopic;
-    private final Map<String, List<PartitionInfo>> topics;
-    private final Map<TopicPartition, Long> ends;
+    private final Source settings;
+    private final Predicate<String> isLeftOut;
 
-    CopyCheck(Site source, Site target, Predicate<String> isWanted, String progressTopic) {
+    // Only of the topics that haven't been found whole.
+    private Map<String, Site.Shape> topics;
+    private Map<TopicPartition, Long> ends;
+    private Map<String, String> problems = Map.of();
+
+    CopyCheck(Site source, Site target, Source settings, Predicate<String> isLeftOut, List<String> names) {
         this.source = source;
         this.target = target;
-        this.progressTopic = progressTopic;
-        topics = new TreeMap<>(source.consumer().listTopics());
-        topics.keySet().removeIf(isWanted.negate());
-        ends = source.consumer()
-                .endOffsets(topics.values().stream()
-                        .flatMap(topic -> Site.partitionsOf(topic).stream())
-                        .toList());
+        this.settings = settings;
+        this.isLeftOut = isLeftOut;
+        topics = source.shapesOf(names);
+        ends = source.consumer().endOffsets(Site.partitionsOf(topics));
     }
 
     int topics() {
         return topics.size();
     }
 
-    /** A sentence for each topic that isn't whole at the target yet. */
-    List<String> problems() {
-        List<String> problems = new ArrayList<>();
-        Map<String, List<PartitionInfo>> copies = target.consumer().listTopics();
-        Set<String> behind = topicsWithUncopiedRecords();
-        behind.addAll(topicsWithoutTheirFirstRecords(copies.values().stream()
-                .flatMap(copy -> Site.partitionsOf(copy).stream())
+    /** A sentence for each topic that wasn't whole at the last look. */
+    Collection<String> problems() {
+        return problems.values();
+    }
+
+    boolean isWholeNow() {
+        Map<String, Site.Shape> now = source.shapesOf(topics.keySet());
+        keepOnly(topic -> now.containsKey(topic)
+                && now.get(topic).id().equals(shapeOf(topic).id()));
+        Map<String, Site.Shape> copies = target.shapesOf(topics.keySet());
+        Map<String, Keeping> kept = target.settingsOf(copies.keySet(), Keeping::in);
+        Set<String> behind = topicsWithUncopiedRecords(copies.keySet());
+        behind.addAll(topicsWithoutTheirFirstRecords(Site.partitionsOf(copies).stream()
                 .filter(partition -> ends.containsKey(partition) && !behind.contains(partition.topic()))
                 .toList()));
-        topics.forEach((topic, partitions) -> {
-            int copied = copies.getOrDefault(topic, List.of()).size();
-            List<String> settings =
-                    copied == 0 ? List.of() : target.keepingOf(topic).shortOf(source.keepingOf(topic));
-            if (copied == 0) {
-                problems.add("The topic %s is missing here.".formatted(topic));
-            } else if (copied < partitions.size()) {
-                problems.add(
-                        "The topic %s has %d of its %d partitions here.".formatted(topic, copied, partitions.size()));
+        problems = new TreeMap<>();
+        source.settingsOf(topics.keySet(), Keeping::in).forEach((topic, original) -> {
+            Site.Shape copy = copies.get(topic);
+            Keeping keeping = kept.get(topic);
+            int partitions = shapeOf(topic).partitions();
+            if (copy == null || keeping == null) {
+                note(topic, "is missing here");
+            } else if (copy.partitions() < partitions) {
+                note(topic, "has %d of its %d partitions here".formatted(copy.partitions(), partitions));
             } else if (behind.contains(topic)) {
-                problems.add("The topic %s has records that haven't been copied.".formatted(topic));
-            } else if (!settings.isEmpty()) {
-                problems.add("The topic %s would keep other records here. Give it the source's %s."
-                        .formatted(topic, String.join(" and ", settings)));
+                note(topic, "has records that haven't been copied");
+            } else if (!keeping.shortOf(original).isEmpty()) {
+                note(
+                        topic,
+                        "would keep other records here. Give it the source's "
+                                + String.join(" and ", keeping.shortOf(original)));
             }
         });
-        return problems;
+        keepOnly(problems::containsKey);
+        return topics.isEmpty();
+    }
+
+    private Site.Shape shapeOf(String topic) {
+        return Objects.requireNonNull(topics.get(topic));
+    }
+
+    private void note(String topic, String problem) {
+        problems.put(topic, "The topic %s %s.".formatted(topic, problem));
+    }
+
+    private void keepOnly(Predicate<String> stays) {
+        topics = new HashMap<>(Maps.filterKeys(topics, stays::test));
+        ends = new HashMap<>(Maps.filterKeys(ends, partition -> topics.containsKey(partition.topic())));
     }
 
     /** A transaction's marker takes an offset too, so only a read tells whether a record is left. */
-    private Set<String> topicsWithUncopiedRecords() {
-        Map<TopicPartition, Long> from = new HashMap<>(source.consumer().beginningOffsets(ends.keySet()));
+    private Set<String> topicsWithUncopiedRecords(Set<String> copied) {
+        Map<TopicPartition, Long> from = new HashMap<>(source.consumer()
+                .beginningOffsets(Sets.filter(ends.keySet(), partition -> copied.contains(partition.topic()))));
         copiedTo()
                 .forEach((partition, next) -> from.computeIfPresent(partition, (same, start) -> Math.max(start, next)));
         return topicsOf(source.firstRecords(from, ends).keySet());
@@ -113,16 +138,17 @@ final class CopyCheck {
 
     /** Kafka keeps an expired record until its whole segment has expired, so the copy may rightly have lost it first. */
     private Set<TopicPartition> withoutCopyOfRecordAt(Map<TopicPartition, Long> offsets) {
-        Map<TopicPartition, ConsumerRecord<byte[], byte[]>> sought = source.firstRecords(offsets, ends);
+        Map<TopicPartition, Mark> sought = source.firstRecords(offsets, ends);
         sought.keySet()
-                .removeAll(target.placesOf(sought, target.consumer().endOffsets(sought.keySet()))
+                .removeAll(target.placesOf(sought, target.consumer().endOffsets(sought.keySet()), Mark::mayBeOriginalOf)
                         .keySet());
         Map<TopicPartition, Long> earliest = target.earliestPlacesOf(sought);
         Map<TopicPartition, Long> starts = target.consumer().beginningOffsets(sought.keySet());
-        sought.values().removeIf(record -> {
-            TopicPartition partition = Site.partitionOf(record);
+        sought.entrySet().removeIf(record -> {
+            TopicPartition partition = record.getKey();
             return starts.getOrDefault(partition, 0L) >= Math.max(1, earliest.getOrDefault(partition, 0L))
-                    && target.keepingOf(record.topic()).mayHaveExpired(record.timestamp());
+                    && target.keepingOf(partition.topic())
+                            .mayHaveExpired(record.getValue().timestamp());
         });
         return sought.keySet();
     }
@@ -132,7 +158,18 @@ final class CopyCheck {
     }
 
     private Map<TopicPartition, Long> copiedTo() {
-        List<TopicPartition> notes = target.partitionsOf(progressTopic);
+        Map<String, Site.Shape> leftOut = Maps.filterKeys(topics, isLeftOut::test);
+        Map<TopicPartition, Long> next = leftOut.size() < topics.size() ? mirroredTo() : new HashMap<>();
+        next.keySet().removeIf(partition -> leftOut.containsKey(partition.topic()));
+        CopyNotes.of(source, target, settings.alias(), leftOut)
+                .read(Site.partitionsOf(leftOut))
+                .forEach((partition, note) -> next.put(partition, note.next()));
+        return next;
+    }
+
+    private Map<TopicPartition, Long> mirroredTo() {
+        String progressTopic = settings.progressTopic();
+        List<TopicPartition> notes = Site.partitionsOf(target.shapesOf(List.of(progressTopic)));
         Map<TopicPartition, Long> next = new HashMap<>();
         target.read(target.consumer().beginningOffsets(notes), target.consumer().endOffsets(notes), note -> {
             try {

@@ -2,8 +2,8 @@ package io.cleave.cli.mirror;
 
 import com.google.common.collect.Maps;
 import io.cleave.cli.terminal.KafkaAccess;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,7 +29,7 @@ final class GroupOffsets {
 
     private final Site target;
     private final Predicate<String> isWanted;
-    private final List<String> problems = new ArrayList<>();
+    private final Problems problems = new Problems();
     private int given;
 
     GroupOffsets(Site target, Predicate<String> isWanted) {
@@ -37,9 +37,13 @@ final class GroupOffsets {
         this.isWanted = isWanted;
     }
 
-    Outcome follow(Site source) {
+    Outcome follow(Site source, Source settings) {
+        List<String> families = source.unlistedFamilies();
+        Predicate<String> isLeftOut =
+                topic -> settings.isLeftOut(topic) || families.stream().anyMatch(topic::startsWith);
         for (String group : groupsOf(source)) {
             Map<TopicPartition, Long> read = source.offsetsOf(group);
+            translate(group, Maps.filterKeys(read, partition -> isLeftOut.test(partition.topic())), source);
             Map<TopicPartition, Long> held = wantedOffsetsOf(group);
             Map<TopicPartition, Long> lowered = unreadBelow(held, read, source);
             Map<TopicPartition, Long> passed = wantedOffsetsOf(group + LIMITS);
@@ -50,7 +54,7 @@ final class GroupOffsets {
             forget(group + LIMITS, passed.keySet());
             give(group, Stream.concat(read.keySet().stream(), assignedIn(group, source)), held, lowered);
         }
-        return new Outcome(given, problems);
+        return new Outcome(given, problems.sentences());
     }
 
     Outcome failOver() {
@@ -62,14 +66,42 @@ final class GroupOffsets {
                 forget(group + LIMITS, limits.keySet());
             }
         }
-        return new Outcome(given, problems);
+        return new Outcome(given, problems.sentences());
+    }
+
+    /**
+     * For the topics that MirrorMaker leaves out. An offset is raised to just behind the first record that has the very time and
+     * contents of the last one that was read, and stays as it is if there is none.
+     */
+    private void translate(String group, Map<TopicPartition, Long> read, Site source) {
+        List<String> topics = topicsOf(read.keySet().stream());
+        Set<TopicPartition> shared = new HashSet<>(read.keySet());
+        Stream.of(source, target)
+                .forEach(site -> shared.retainAll(Set.copyOf(Site.partitionsOf(site.shapesOf(topics)))));
+        Map<TopicPartition, Mark> marks = source.recordsBefore(Maps.filterKeys(read, shared::contains));
+        marks.values().removeIf(mark -> mark.isAppendTime() || mark.timestamp() < 0);
+        Map<TopicPartition, Long> raised =
+                target.placesOf(marks, target.consumer().endOffsets(marks.keySet()), Mark::equals);
+        raised.replaceAll((partition, place) -> place + 1);
+        Map<TopicPartition, Long> held = raised.isEmpty() ? Map.of() : target.offsetsOf(group);
+        Predicate<Map.Entry<TopicPartition, Long>> isNoHigher =
+                offset -> offset.getValue() <= held.getOrDefault(offset.getKey(), -1L);
+        raised.entrySet().removeIf(isNoHigher);
+        // Compaction may have taken the true copy.
+        raised.putAll(unreadBelow(raised, read, source));
+        raised.entrySet().removeIf(isNoHigher);
+        try {
+            commit(group, raised);
+            given += raised.size();
+        } catch (UnknownMemberIdException e) {
+            // It is reading here already, and skips nothing for want of these.
+        }
     }
 
     /** Where the copy of a first unread record lies, if the offset that is held here would skip it. */
     private Map<TopicPartition, Long> unreadBelow(
             Map<TopicPartition, Long> held, Map<TopicPartition, Long> read, Site source) {
-        List<TopicPartition> shared = topicsOf(held.keySet().stream()).stream()
-                .flatMap(topic -> source.partitionsOf(topic).stream())
+        List<TopicPartition> shared = Site.partitionsOf(source.shapesOf(topicsOf(held.keySet().stream()))).stream()
                 .filter(held::containsKey)
                 .toList();
         Map<TopicPartition, Long> from = new HashMap<>(source.consumer().beginningOffsets(shared));
@@ -87,7 +119,7 @@ final class GroupOffsets {
                                         && target.keepingOf(partition.topic()).compacts()
                                 ? earliest
                                 : end));
-        places.putAll(target.placesOf(unread, ends));
+        places.putAll(target.placesOf(unread, ends, Mark::mayBeOriginalOf));
         places.entrySet().removeIf(place -> place.getValue().equals(held.get(place.getKey())));
         return places;
     }
@@ -97,14 +129,14 @@ final class GroupOffsets {
             Stream<TopicPartition> known,
             Map<TopicPartition, Long> held,
             Map<TopicPartition, Long> lowered) {
-        Map<TopicPartition, Long> offsets = new HashMap<>();
-        for (String topic : topicsOf(known)) {
-            List<TopicPartition> partitions = target.partitionsOf(topic);
-            if (partitions.isEmpty()) {
-                problems.add("The group %s reads the topic %s, which is missing here.".formatted(group, topic));
-            }
-            offsets.putAll(target.consumer().beginningOffsets(partitions));
-        }
+        List<String> topics = topicsOf(known);
+        Map<String, Site.Shape> copies = target.shapesOf(topics);
+        topics.stream()
+                .filter(topic -> !copies.containsKey(topic))
+                .forEach(topic -> problems.add(
+                        "The group %s reads the topic %s, which is missing here.".formatted(group, topic)));
+        Map<TopicPartition, Long> offsets =
+                new HashMap<>(target.consumer().beginningOffsets(Site.partitionsOf(copies)));
         offsets.entrySet().removeIf(start -> held.getOrDefault(start.getKey(), -1L) >= start.getValue());
         offsets.putAll(lowered);
         try {
@@ -151,7 +183,7 @@ final class GroupOffsets {
         return KafkaAccess.await(site.admin().listGroups().all()).stream()
                 .filter(group -> List.of("", "consumer").contains(group.protocol()))
                 .map(GroupListing::groupId)
-                .filter(group -> !group.endsWith(LIMITS))
+                .filter(group -> !group.endsWith(LIMITS) && !group.endsWith(CopyNotes.GROUP_ENDING))
                 .sorted()
                 .toList();
     }

@@ -19,6 +19,7 @@ import org.apache.kafka.common.utils.Utils;
 record Source(String alias, boolean hasHeartbeats, Map<String, Object> settings) {
     private static final Pattern INTERNAL = Pattern.compile(
             "__(consumer_offsets|transaction_state|share_group_state)|mm2-.*\\.internal|.*\\.checkpoints\\.internal");
+    private static final Pattern LEFT_OUT = Pattern.compile(".*,.*|(__|\\.).*|mm2.*\\.internal|.*heartbeats");
     private static final Pattern FLOW = Pattern.compile("(.+)->[^.]+\\.enabled");
 
     static Source in(Path file, KafkaAccess kafka) {
@@ -53,6 +54,11 @@ record Source(String alias, boolean hasHeartbeats, Map<String, Object> settings)
     /** Whether it is Kafka's or MirrorMaker's own. */
     boolean isInternal(String topic) {
         return INTERNAL.matcher(topic).matches() || (hasHeartbeats && topic.equals("heartbeats"));
+    }
+
+    /** Whether MirrorMaker can't copy an application's topic of that name, or only under another. */
+    boolean isLeftOut(String topic) {
+        return LEFT_OUT.matcher(topic).matches() && !isInternal(topic);
     }
 
     /** The topic at the target in which MirrorMaker notes how far it has got. */

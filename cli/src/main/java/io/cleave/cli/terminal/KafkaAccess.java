@@ -72,7 +72,12 @@ public final class KafkaAccess {
     }
 
     public KafkaProducer<byte[], byte[]> producer() {
+        return producer(Map.of());
+    }
+
+    public KafkaProducer<byte[], byte[]> producer(Map<String, Object> moreSettings) {
         Map<String, Object> settings = settings();
+        settings.putAll(moreSettings);
         settings.put("max.block.ms", timeoutMs());
         settings.put("delivery.timeout.ms", timeoutMs());
         // Kafka's producer would renumber the batches behind one that is refused, and have them stored.
@@ -155,7 +160,7 @@ public final class KafkaAccess {
         return settings;
     }
 
-    private Map<String, Object> settings() {
+    public Map<String, Object> settings() {
         Map<String, Object> settings = settingsForAnyCluster();
         settings.put("bootstrap.servers", servers());
         Credentials credentials = credentials();

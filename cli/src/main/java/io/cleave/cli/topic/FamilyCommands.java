@@ -43,7 +43,7 @@ public final class FamilyCommands {
                             names = "--unlisted",
                             description =
                                     "Leave its members out of Kafka's list of all topics. Pattern subscriptions, MirrorMaker and"
-                                            + " kafka-topics then no longer find them. Clients that name them still do.")
+                                            + " kafka-topics then no longer find them. Clients that name them still do, and so does 'cleave mirror copy'.")
                     boolean unlisted,
             @Option(
                             names = "--feed",

@@ -17,6 +17,7 @@ import io.cleave.core.coordinator.failover.LogClosings;
 import io.cleave.core.coordinator.failover.OverfullHeirs;
 import io.cleave.core.coordinator.failover.SizeNotes;
 import io.cleave.core.coordinator.membership.CommitBatching;
+import io.cleave.core.coordinator.membership.DeadlinePause;
 import io.cleave.core.coordinator.membership.DiskAdmission;
 import io.cleave.core.coordinator.membership.FailureDetector;
 import io.cleave.core.coordinator.membership.GracefulShutdowns;
@@ -91,6 +92,7 @@ public final class Coordinator {
     private final PartitionLoads loads;
     private final SurgeDetector surge;
     private final FailureDetector failureDetector;
+    private final DeadlinePause deadlinePause;
     private final HotNodeDetector hotNodes;
     private final IsolationDetector isolationDetector;
     private final Membership membership;
@@ -149,6 +151,7 @@ public final class Coordinator {
         loads = new PartitionLoads(time);
         surge = new SurgeDetector(settings, time);
         failureDetector = new FailureDetector(settings, time, surge, table);
+        deadlinePause = new DeadlinePause(settings, time, failureDetector);
         hotNodes = new HotNodeDetector(settings, time, failureDetector, loads, surge, logs, thread);
         isolationDetector = new IsolationDetector(settings, time);
         membership = new Membership(
@@ -278,8 +281,8 @@ public final class Coordinator {
         policyRunner.tick(index);
         heat.tick(index.table());
         latencies.tick();
+        progress.passed(passedMs, deadlinePause.tick(index.table()));
         if (!failureDetector.inGrace()) {
-            progress.passed(passedMs);
             adoptions.passed(passedMs);
         }
         if (time.since(calledAt) >= CALL_THE_UNHEARD_EVERY_MS) {

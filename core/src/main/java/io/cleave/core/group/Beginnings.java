@@ -32,7 +32,7 @@ public final class Beginnings {
         boolean isFetchedFromEnd;
         long fetchedAtNanos;
         boolean wantsEnd;
-        boolean isEndStored;
+        boolean needsNoEnds;
 
         boolean isCertain() {
             return wantsEnd || (end != UNTOLD && start == end);
@@ -110,6 +110,14 @@ public final class Beginnings {
         }
     }
 
+    /** An owner of af9bb1b would take ends that came later for a commit, and put them in the place of this one. */
+    public void committed(OffsetKey key) {
+        Partition partition = open.get(key);
+        if (partition != null) {
+            partition.needsNoEnds = true;
+        }
+    }
+
     /** For a client that asks for an end only in order to begin there. */
     public void beginsAtEndTold(OffsetKey key) {
         Partition partition = open.get(key);
@@ -141,7 +149,7 @@ public final class Beginnings {
     public void stored(OffsetKey key, CommittedOffset point) {
         Partition partition = open.get(key);
         if (partition != null && !point.isStartingPoint()) {
-            partition.isEndStored = true;
+            partition.needsNoEnds = true;
         } else if (partition != null && point.offset() != WITHDRAWN && !partition.isCertain()) {
             partition.isStored = true;
         } else {
@@ -163,7 +171,7 @@ public final class Beginnings {
             } else if (!partition.isStored && beganAtEnd.test(partition)) {
                 partition.mayBeStored = true;
                 points.put(key, CommittedOffset.startingPoint(partition.end));
-            } else if (partition.start != UNTOLD && !partition.isEndStored && !partition.isStored) {
+            } else if (partition.start != UNTOLD && !partition.needsNoEnds && !partition.isStored) {
                 points.put(key, new ToldEnds(partition.end, partition.end, 0).asOffset());
             }
         }

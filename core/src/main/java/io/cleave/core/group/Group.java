@@ -35,7 +35,7 @@ public final class Group implements RingItem {
     private static final int BASE_HEAP_BYTES = 1024;
 
     private static final int HEAP_BYTES_PER_MEMBER = 640;
-    private static final int HEAP_BYTES_PER_OFFSET = 272;
+    static final int HEAP_BYTES_PER_OFFSET = 272;
 
     /** For each that a member offers: its name, and its entries in the member, the subscription and the group's count. */
     private static final int HEAP_BYTES_PER_PROTOCOL = 320;

@@ -7,6 +7,7 @@ import io.cleave.core.ring.TransactionRef;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -20,12 +21,20 @@ public final class GroupCoordinator {
     /**
      * What the node can still take.
      *
+     * @param forCommits whether the disks take commits, as full ones do for a while, since many consumers read on only after theirs
      * @param subscriptionBytes how much more of members' subscriptions it can hold
      * @param forDetails whether it has memory to spare for a detailed record of changes, which even refused requests add to
+     * @param forNewOffsets whether they may take so many bytes of its heap
      */
-    public record Room(boolean onDisk, boolean inMemory, long subscriptionBytes, boolean forDetails) {
+    public record Room(
+            boolean onDisk,
+            boolean forCommits,
+            boolean inMemory,
+            long subscriptionBytes,
+            boolean forDetails,
+            LongPredicate forNewOffsets) {
         public Room(boolean onDisk, boolean inMemory, long subscriptionBytes) {
-            this(onDisk, inMemory, subscriptionBytes, inMemory);
+            this(onDisk, onDisk, inMemory, subscriptionBytes, inMemory, bytes -> true);
         }
     }
 

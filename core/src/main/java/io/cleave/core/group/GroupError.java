@@ -5,7 +5,7 @@ public enum GroupError {
     NONE,
     /** This node doesn't serve the group, or was deposed before it could answer. Ask the group's owner again. */
     NOT_COORDINATOR,
-    /** The disks are full. Nothing was stored. */
+    /** The disks are full, or there is no memory for new offsets. Nothing was stored. */
     COORDINATOR_NOT_AVAILABLE,
     GROUP_AUTHORIZATION_FAILED,
     INVALID_GROUP_ID,

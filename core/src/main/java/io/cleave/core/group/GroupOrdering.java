@@ -130,7 +130,7 @@ final class GroupOrdering {
 
     private void keepStartOfNewLife(OffsetKey key) {
         PutOffset stored = group.offsets().get(key);
-        if (stored != null && stored.committed().isStartingPointAtZero() && editor.room.onDisk()) {
+        if (stored != null && stored.committed().isStartingPointAtZero() && editor.room.forCommits()) {
             editor.apply(new PutOffset(key, stored.committed().asStartOfNewLife(), stored.atMinute()));
         }
     }
@@ -316,11 +316,7 @@ final class GroupOrdering {
         return group.changeRecords().advanced(memberId, tenure.adoptedAtNanos(), tenure.nowNanos());
     }
 
-    /** On full disks nothing is noted of a request that has changed nothing. */
     private void note(String memberId, LateRule rule, Change change, @Nullable Kind event) {
-        if (!editor.room.onDisk() && editor.changes.isEmpty() && !editor.deleted) {
-            return;
-        }
         ChangeRecord record = rule.record();
         group.changeRecords().put(memberId, record);
         add(memberId, record.entryFor(change, rule.attempt(), tenure));

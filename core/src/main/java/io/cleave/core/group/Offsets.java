@@ -81,7 +81,7 @@ final class Offsets {
                 lengthensMetadata |= earlier != null && lengthensMetadata(change, earlier);
             }
         }
-        if (!changes.isEmpty() && !editor.room.onDisk()) {
+        if (!changes.isEmpty() && !editor.room.forCommits()) {
             return GroupError.COORDINATOR_NOT_AVAILABLE;
         }
         if (addsKeys ? !editor.hasRoomFor(moreBytes) : group.storedBytes() + moreBytes > Group.MAX_BYTES) {
@@ -90,8 +90,19 @@ final class Offsets {
         if (lengthensMetadata && moreBytes > 0 && !editor.room.inMemory()) {
             return GroupError.INVALID_COMMIT_OFFSET_SIZE;
         }
+        if (addsKeys
+                && mayWaitForMemory(offsets)
+                && !editor.room.forNewOffsets().test(moreBytes + (long) changes.size() * Group.HEAP_BYTES_PER_OFFSET)) {
+            return GroupError.COORDINATOR_NOT_AVAILABLE;
+        }
         changes.forEach(editor::apply);
         return GroupError.NONE;
+    }
+
+    /** A commit is stored whole or not at all, so one known partition lets it in. Without its starting point a group could skip. */
+    private boolean mayWaitForMemory(Map<OffsetKey, CommittedOffset> offsets) {
+        return offsets.keySet().stream().noneMatch(group.offsets()::containsKey)
+                && offsets.values().stream().noneMatch(CommittedOffset::isInferred);
     }
 
     private List<PutOffset> firstEndsSkippedBy(Sender sender, Map<OffsetKey, CommittedOffset> offsets) {
@@ -106,7 +117,7 @@ final class Offsets {
 
     /** A member asks for its offsets only when it has joined. In a mere rebalance it could still commit what it has. */
     private GroupError sendBack(Sender sender, List<PutOffset> points) {
-        if (!editor.room.onDisk()) {
+        if (!editor.room.forCommits()) {
             return GroupError.COORDINATOR_NOT_AVAILABLE;
         }
         points.forEach(editor::apply);

@@ -40,6 +40,11 @@ public record DiskUsage(long totalBytes, long freeBytes, long recordBytes, Level
         return freeBytes - reserve - Math.max(reserve, (long) (WARNING_SHARE * (recordBytes + freeBytes)));
     }
 
+    /** It soon refuses even urgent writes, and reads wait behind a write that it refuses. */
+    public boolean hasLostHalfItsReserve() {
+        return level == Level.FULL && freeBytes < reserveBytes() / 2;
+    }
+
     public long reserveBytes() {
         return reserveOf(totalBytes, recordBytes + freeBytes);
     }

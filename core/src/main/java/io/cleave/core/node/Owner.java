@@ -16,6 +16,7 @@ import io.cleave.core.node.recovery.ReplayCache;
 import io.cleave.core.node.serve.AppendLatencies;
 import io.cleave.core.node.serve.Grants;
 import io.cleave.core.node.serve.GroupRequestHandler;
+import io.cleave.core.node.serve.GrowthRoom;
 import io.cleave.core.node.serve.HeldRequests;
 import io.cleave.core.node.serve.LoadReporter;
 import io.cleave.core.node.serve.LoadSurveyor;
@@ -42,6 +43,7 @@ import io.cleave.core.quota.TopicQuotas;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Partition;
 import io.cleave.core.table.Retention;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.Append;
@@ -84,6 +86,7 @@ public final class Owner implements Logs.Listener {
     private final Checkpointer checkpointer;
     private final Keeper keeper;
     private final Grants grants;
+    private final GrowthRoom growth;
     private final ProducerMemory producers;
     private final ParticipantHandler participants;
     private final OrphanWatch orphans;
@@ -117,7 +120,8 @@ public final class Owner implements Logs.Listener {
         latencies = new AppendLatencies(state, totals.appends());
         quotas = new TopicQuotas(self, state.topics, state::servedRanges, environment.network(), environment.clock());
         TopicStore store = new TopicStore(state, environment, settings.memory(), quotas, checkpointer::cutEntry);
-        producers = new ProducerMemory(state, settings.memory());
+        growth = new GrowthRoom(state, environment, settings.memory());
+        producers = new ProducerMemory(state, settings.memory(), growth);
         handler = new RequestHandler(state, environment, producers, waiting, store, latencies, grants, this::carry);
         carriers = new Carriers(state, environment, handler, store, settings.relayBytes() / 2);
         feeds = new Feeds(state, environment, handler, store);
@@ -126,7 +130,14 @@ public final class Owner implements Logs.Listener {
         topics = new TopicOrderHandler(state, environment, handler, store, ordering);
         members = new MemberHandler(state, environment, handler, store, topics);
         groups = new GroupRequestHandler(
-                state, environment, settings.memory(), waiting, grants, orphans::lookAt, checkpointer::cutEntry);
+                state,
+                environment,
+                settings.memory(),
+                growth,
+                waiting,
+                grants,
+                orphans::lookAt,
+                checkpointer::cutEntry);
         participants = new ParticipantHandler(state, environment, handler, store, groups, grants);
         transactors =
                 new TransactorHandler(state, environment, settings, waiting, couriers.ends, checkpointer::cutEntry);
@@ -218,6 +229,7 @@ public final class Owner implements Logs.Listener {
         wakeAt = Math.min(wakeAt, Math.min(follower.step(now), carriers.step(now)));
         wakeAt = Math.min(wakeAt, Math.min(quotas.step(), uptime.step(now)));
         orphans.step(now);
+        growth.step();
         wakeAt = Math.min(wakeAt, Math.min(grants.step(now), couriers.step(now)));
         if (checkpointer.dueAtNanos() <= now) {
             state.log.writeAfter(now);
@@ -232,7 +244,8 @@ public final class Owner implements Logs.Listener {
         return names.hasWork() ? now : Math.min(wakeAt, state.log.dueAtNanos());
     }
 
-    private void adopted() {
+    private void adopted(Partition partition) {
+        growth.adopted(partition);
         handler.reconsiderHeld();
         transactors.lookForArrivals();
         producers.adopted();

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasKeys whether every record has a key, or needs none
  * @param transaction null unless the batch is part of one
  * @param batch opaque to the owner, and left alone by the caller until the append is answered
- * @param isMirrored whether another cluster has accepted the records already, so that their timestamps aren't judged again.
+ * @param isMirrored whether another cluster has accepted the records already, so that the topic's limits on timestamps and size don't apply.
  */
 public record Append(
         PartitionRef partition,
@@ -39,6 +39,9 @@ public record Append(
     public static final long NO_PRODUCER = -1;
     public static final int NO_DIGEST = 0;
     public static final int MAX_BATCH_BYTES = (1 << 20) + 1024;
+
+    /** A record may grow when it is compressed anew. Logs have had batches of this size since they have had feeds. */
+    public static final int MAX_MIRRORED_BYTES = BatchFormat.MAX_FILTERED_BYTES;
 
     /** However crowded a topic is, and whatever the wall clocks say, it remembers a producer this long after a write. */
     public static final Duration SURELY_REMEMBERED = Duration.ofMinutes(10);
@@ -186,8 +189,14 @@ public record Append(
         return with(format.stamped(batch, time), time);
     }
 
+    /** A mirrored one stays as it is if it wouldn't fit, since its original may be older than the topic's codec. */
     public Append recoded(int codec, BatchFormat format) {
-        return with(format.recoded(batch, codec), maxTimestamp);
+        ByteBuffer recoded = format.recoded(batch, codec);
+        return isMirrored && recoded.remaining() > MAX_MIRRORED_BYTES ? this : packedAs(recoded);
+    }
+
+    public Append packedAs(ByteBuffer sameRecords) {
+        return with(sameRecords, maxTimestamp);
     }
 
     private Append with(ByteBuffer changed, long time) {

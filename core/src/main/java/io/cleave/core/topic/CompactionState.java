@@ -2,6 +2,7 @@ package io.cleave.core.topic;
 
 import io.cleave.core.archive.Archive;
 import io.cleave.core.archive.Cleaned;
+import io.cleave.core.topic.settings.RecordAges;
 import io.cleave.core.topic.settings.TopicSetting;
 import io.cleave.core.topic.settings.WaitingPeriod;
 import java.util.Map;
@@ -16,6 +17,12 @@ public record CompactionState(Topic topic, Archive archive) {
     private static final long READ_BYTES_PER_MS = 16 << 10;
 
     private static final long LEAST_WAIT_MS = 2000;
+
+    /** A record that has just missed a pass waits for that one and for its own, which may be slower. */
+    private static final int PASSES_ALLOWED_FOR = 3;
+
+    /** For an owner to notice that there is work, and then that it is due. */
+    private static final long NOTICING_MS = 400;
 
     /** Records from this offset on may be undecided, beyond a cursor, or younger than {@code min.compaction.lag.ms}. */
     public long oldEnoughBefore() {
@@ -78,13 +85,19 @@ public record CompactionState(Topic topic, Archive archive) {
 
     /** Whether {@code max.compaction.lag.ms} asks for passes more often than the topic's size makes them cheap. */
     public boolean needsBudget() {
-        return setting(TopicSetting.MAX_COMPACTION_LAG_MS) < cheapWaitMs() && cheapWaitMs() > LEAST_WAIT_MS;
+        return longestWaitMs() < cheapWaitMs() && cheapWaitMs() > LEAST_WAIT_MS;
     }
 
     public void endWait() {
         if (topic.countersIfAny() != null) {
             topic.counters().dirtySinceNanos = null;
             topic.counters().mayBeOverdue = false;
+        }
+    }
+
+    public void passTook(long nanos) {
+        if (hasMaxLag()) {
+            topic.counters().passMs = (int) Math.min(Integer.MAX_VALUE, nanos / 1_000_000);
         }
     }
 
@@ -105,10 +118,22 @@ public record CompactionState(Topic topic, Archive archive) {
         long since = Objects.requireNonNullElse(topic.counters().dirtySinceNanos, nowNanos);
         topic.counters().dirtySinceNanos = since;
         long waitedMs = (nowNanos - since) / 1_000_000;
-        long lagMs = hasMaxLag() && topic.counters().mayBeOverdue ? 0 : setting(TopicSetting.MAX_COMPACTION_LAG_MS);
+        long lagMs = hasMaxLag() && topic.counters().mayBeOverdue ? 0 : longestWaitMs();
         long leastMs = hasBudget ? Math.max(LEAST_WAIT_MS, archive.bytes() / READ_BYTES_PER_MS) : cheapWaitMs();
         return waitedMs >= Math.max(lagMs, leastMs)
                 || waitedMs >= Math.max(setting(TopicSetting.SEGMENT_MS), cheapWaitMs());
+    }
+
+    /** What is left of {@code max.compaction.lag.ms} once a record has had its shortest lag, if its pass is to end in time. */
+    private long longestWaitMs() {
+        if (!hasMaxLag()) {
+            return Long.MAX_VALUE;
+        }
+        long measuredMs = topic.countersIfAny() == null ? 0 : topic.counters().passMs;
+        long passesMs = Math.max(PASSES_ALLOWED_FOR * measuredMs, archive.bytes() / READ_BYTES_PER_MS);
+        long leftMs = setting(TopicSetting.MAX_COMPACTION_LAG_MS)
+                - RecordAges.latestEndMs(setting(TopicSetting.MIN_COMPACTION_LAG_MS));
+        return Math.max(0, Math.max(0, leftMs) - passesMs - NOTICING_MS);
     }
 
     private long cheapWaitMs() {

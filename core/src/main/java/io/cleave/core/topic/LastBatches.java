@@ -38,12 +38,20 @@ final class LastBatches {
     /** No record of these batches is stamped later. */
     private final long stampedBy;
 
+    /** By so much that is too late, since another producer's record has set it. The log lacks this, so an heir begins with 0. */
+    private final int excessMillis;
+
     // A bit for each batch that has been refused as renumbered, and the last refusal. Each owner notes these afresh.
     private byte refused;
     private byte lastRefused;
-    private int lastRefusedEpoch;
+    private short lastRefusedEpoch;
 
     private LastBatches(int[] pairs, long stampedBy) {
+        this(pairs, stampedBy, 0);
+    }
+
+    private LastBatches(int[] pairs, long stampedBy, int excessMillis) {
+        this.excessMillis = excessMillis;
         this.pairs = pairs;
         this.stampedBy = stampedBy;
     }
@@ -77,14 +85,20 @@ final class LastBatches {
         return pairs.length == 0;
     }
 
-    LastBatches followedBy(AppendRecord record) {
+    /** @param batchStampedBy no record of this batch is stamped later */
+    LastBatches followedBy(AppendRecord record, long batchStampedBy) {
         if (record.digest() == Append.NO_DIGEST) {
             return NONE;
         }
         int[] later =
                 Arrays.copyOf(new int[] {record.records(), record.digest()}, Math.min(pairs.length + 2, 2 * KEPT));
         System.arraycopy(pairs, 0, later, 2, later.length - 2);
-        return new LastBatches(later, repeatsItselfWith(record) ? REPEATS_ITSELF : record.maxTimestamp());
+        if (repeatsItselfWith(record)) {
+            return new LastBatches(later, REPEATS_ITSELF);
+        }
+        long own = isEmpty() ? batchStampedBy : Math.max(batchStampedBy, stampedBy - excessMillis);
+        long excess = Math.max(0, record.maxTimestamp() - own);
+        return new LastBatches(later, record.maxTimestamp(), (int) Math.min(excess, Integer.MAX_VALUE));
     }
 
     LastBatches beforeEpochOf(AppendRecord first) {
@@ -96,11 +110,11 @@ final class LastBatches {
      * that, the application has sent them anew, and they are taken.
      */
     boolean refuses(Append append) {
-        int batch = append.maxTimestamp() <= stampedBy ? bitOf(append.records(), append.digest()) : 0;
+        int batch = append.maxTimestamp() <= stampedBy - excessMillis ? bitOf(append.records(), append.digest()) : 0;
         if ((batch & ~refused) != 0) {
             refused = (byte) (refused | batch);
             lastRefused = (byte) batch;
-            lastRefusedEpoch = append.producerEpoch();
+            lastRefusedEpoch = (short) append.producerEpoch();
         }
         return batch != 0 && batch == lastRefused && append.producerEpoch() <= lastRefusedEpoch;
     }

@@ -175,6 +175,10 @@ final class ProducerState {
     }
 
     void wrote(AppendRecord record, long seconds) {
+        wrote(record, record.maxTimestamp(), seconds);
+    }
+
+    void wrote(AppendRecord record, long batchStampedBy, long seconds) {
         long offset = record.offset();
         written += record.resumedAt();
         int last = runs.length - 2;
@@ -188,7 +192,7 @@ final class ProducerState {
             runs[runs.length - 1] = offset;
         }
         written += record.records();
-        lastBatches = lastBatches.followedBy(record);
+        lastBatches = lastBatches.followedBy(record, batchStampedBy);
         lastWriteSeconds = seconds;
         watchedSinceMinute = UNWATCHED;
     }

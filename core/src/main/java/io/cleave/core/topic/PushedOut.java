@@ -15,6 +15,8 @@ final class PushedOut {
     /** What is known of a batch whose producer the topic doesn't know. */
     enum Verdict {
         NEW,
+        /** It begins exactly where its producer had stopped. */
+        NEXT,
         REPEATS,
         /** Its producer is as old as some whose traces have had to go. */
         UNTRACED
@@ -95,21 +97,34 @@ final class PushedOut {
     }
 
     Verdict judge(Append append, long wallMillis) {
-        long key = keyOf(append.producer(), append.producerEpoch());
-        for (int i = cohorts.size() - 1; i >= 0; i--) {
-            long[] sorted = cohorts.get(i).traces;
-            int found = Arrays.binarySearch(sorted, key);
-            int slot = found < 0 ? -found - 1 : found;
-            if (slot < sorted.length && (sorted[slot] & ~SEQUENCE_MASK) == key) {
-                long behind = (sorted[slot] - append.sequence()) & SEQUENCE_MASK;
-                return behind > 0 && behind <= SEQUENCE_MASK / 2 ? Verdict.REPEATS : Verdict.NEW;
+        long next = nextSequenceOf(append.producer(), append.producerEpoch());
+        if (next >= 0) {
+            long behind = (next - append.sequence()) & SEQUENCE_MASK;
+            // A later epoch may have had the same records under other numbers.
+            if (behind == 0 && nextSequenceOf(append.producer(), append.producerEpoch() + 1) < 0) {
+                return Verdict.NEXT;
             }
+            return behind > 0 && behind <= SEQUENCE_MASK / 2 ? Verdict.REPEATS : Verdict.NEW;
         }
         boolean mayHaveHadATrace = untracedThroughSeconds >= 0
                 && isRecent(untracedThroughSeconds, wallMillis / 1000)
                 && ProducerIds.issuedAtMillis(append.producer(), wallMillis) / 1000
                         <= untracedThroughSeconds + TopicProducers.SKEW_SECONDS;
         return mayHaveHadATrace ? Verdict.UNTRACED : Verdict.NEW;
+    }
+
+    /** Its low bits, by the latest trace, or -1 without one. */
+    private long nextSequenceOf(long producer, int epoch) {
+        long key = keyOf(producer, epoch);
+        for (int i = cohorts.size() - 1; i >= 0; i--) {
+            long[] sorted = cohorts.get(i).traces;
+            int found = Arrays.binarySearch(sorted, key);
+            int slot = found < 0 ? -found - 1 : found;
+            if (slot < sorted.length && (sorted[slot] & ~SEQUENCE_MASK) == key) {
+                return sorted[slot] & SEQUENCE_MASK;
+            }
+        }
+        return -1;
     }
 
     static boolean isRecent(long seconds, long wallSeconds) {

@@ -172,7 +172,7 @@ public final class Topic implements RingItem {
                 + (deleted ? Math.max(0, record - TOMBSTONES_FREE_HEAP_BYTES) : contents + record);
     }
 
-    private int heapBytesPerProducer() {
+    public int heapBytesPerProducer() {
         return HEAP_BYTES_PER_PRODUCER + (hasDigests ? LastBatches.HEAP_BYTES : 0);
     }
 
@@ -415,7 +415,7 @@ public final class Topic implements RingItem {
                         : 0);
         int bytes = append.batch().remaining();
         record.writeTo(log.begin(RecordKind.APPEND)).raw(append.batch());
-        applyAppend(record, bytes, log.end(), wallMillis);
+        apply(record, append.maxTimestamp(), bytes, log.end(), wallMillis);
         writeFullNodes(index, log);
         return record.offset();
     }
@@ -427,8 +427,12 @@ public final class Topic implements RingItem {
         }
     }
 
-    /** The owner and its heirs both go through here, so a replay can't come out differently. */
     public void applyAppend(AppendRecord record, int batchBytes, RecordPosition position, long wallMillis) {
+        apply(record, record.maxTimestamp(), batchBytes, position, wallMillis);
+    }
+
+    /** The owner and its heirs both go through here, so what a replay stores can't come out differently. */
+    private void apply(AppendRecord record, long stampedBy, int batchBytes, RecordPosition position, long wallMillis) {
         Invariant.check(record.offset() == end, "a topic's offsets have a gap or an overlap");
         index.add(end, position);
         end += record.records();
@@ -436,7 +440,7 @@ public final class Topic implements RingItem {
         TopicRetention.countSize(this);
         maxTimestamp = record.maxTimestamp();
         if (record.producer() != Append.NO_PRODUCER) {
-            TopicProducers.writerOf(this, record).wrote(record, wallMillis / 1000);
+            TopicProducers.writerOf(this, record).wrote(record, stampedBy, wallMillis / 1000);
             hasDigests |= record.digest() != Append.NO_DIGEST;
         }
     }
@@ -447,6 +451,10 @@ public final class Topic implements RingItem {
         IndexEdge edge = transactions == null || index.hasFullNode() ? index : transactions.abortEdge();
         Invariant.check(edge.hasFullNode(), "an index node was written before it was full");
         edge.fold(position);
+    }
+
+    public boolean isOldButNext(Append append, long wallMillis) {
+        return TopicProducers.isOldButNext(this, append, wallMillis);
     }
 
     public @Nullable Appended doubtAfterACrowd(Append append, long wallMillis) {

@@ -24,6 +24,9 @@ final class TopicCounters {
     @Nullable
     Long dirtySinceNanos;
 
+    /** How long this owner's last pass took. It isn't stored either. */
+    int passMs;
+
     /** Whether an earlier owner may have known of it already, for any length of time. */
     boolean mayBeOverdue;
 

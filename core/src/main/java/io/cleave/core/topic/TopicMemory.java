@@ -4,7 +4,8 @@ package io.cleave.core.topic;
  * How much of a node's heap may hold topics, as {@link Topic#heapBytes} counts them.
  *
  * <p>A node takes new topics until they fill half of this. The other half is a reserve for failovers, so that any node
- * can inherit all the topics of another of its size.
+ * can inherit all the topics of another of its size. What it has may {@linkplain #grownBytes grow} a little further, and then
+ * takes two heirs.
  */
 public record TopicMemory(long capacityBytes) {
     private static final int MAX_TOMBSTONES = 1 << 16;
@@ -27,6 +28,16 @@ public record TopicMemory(long capacityBytes) {
     /** From here on a node refuses new topics, and is given partitions only when their owner stops. */
     public long limitBytes() {
         return capacityBytes / 2;
+    }
+
+    /** What a full node may have grown to. That fits into what two such nodes have left. */
+    public long grownBytes() {
+        return limitBytes() + limitBytes() / 4;
+    }
+
+    /** How far producers and offsets may pass the limit. The rest, up to {@link #grownBytes}, is for what is never refused. */
+    public long growthBytes() {
+        return grownBytes() - limitBytes() - limitBytes() / 32;
     }
 
     /** From here on indexes stop growing. It is a little below the limit, so that they never take a node beyond that. */

@@ -74,21 +74,12 @@ final class TopicProducers {
      * in a crowd, or null. Any refusal that the producer recovers from would have a retry stored again under other numbers.
      */
     static @Nullable Appended doubtAfterACrowd(Topic topic, Append append, long wallMillis) {
-        if (!topic.hasForgotten()
-                || append.producer() == Append.NO_PRODUCER
-                || append.digest() == Append.NO_DIGEST
-                || append.transaction() != null
-                || !PushedOut.isRecent(topic.forgottenThroughSeconds, wallMillis / 1000)
-                || indexOf(topic.producers, append.producer()) >= 0) {
+        if (!mayBePushedOut(topic, append, wallMillis)) {
             return null;
         }
-        long doubtedThroughSeconds = topic.forgottenThroughSeconds + SKEW_SECONDS;
-        boolean isOldEnough = append.maxTimestamp() >= 0
-                && append.maxTimestamp() / 1000 <= doubtedThroughSeconds
-                && ProducerIds.issuedAtMillis(append.producer(), wallMillis) / 1000 <= doubtedThroughSeconds;
-        PushedOut pushedOut = topic.rare.pushedOut();
-        PushedOut.Verdict verdict = pushedOut == null ? PushedOut.Verdict.NEW : pushedOut.judge(append, wallMillis);
-        if (isOldEnough || verdict == PushedOut.Verdict.REPEATS) {
+        PushedOut.Verdict verdict = judgeByTraces(topic, append, wallMillis);
+        boolean isCleared = verdict == PushedOut.Verdict.NEXT && append.resumes();
+        if (verdict == PushedOut.Verdict.REPEATS || (!isCleared && isOldEnoughForARetry(topic, append, wallMillis))) {
             return Appended.UNPROVABLE_RETRY;
         }
         // A producer that can raise its epoch also keeps its timestamps, which have cleared this batch.
@@ -96,6 +87,37 @@ final class TopicProducers {
             return append.resumes() ? Appended.UNPROVABLE_RETRY : Appended.without(Outcome.UNKNOWN_PRODUCER);
         }
         return null;
+    }
+
+    /**
+     * Whether only its producer's trace shows that the batch is no retry. It must then {@linkplain Append#resuming resume}, since
+     * nothing would show that once the producer had renumbered it.
+     */
+    static boolean isOldButNext(Topic topic, Append append, long wallMillis) {
+        return mayBePushedOut(topic, append, wallMillis)
+                && isOldEnoughForARetry(topic, append, wallMillis)
+                && judgeByTraces(topic, append, wallMillis) == PushedOut.Verdict.NEXT;
+    }
+
+    private static boolean mayBePushedOut(Topic topic, Append append, long wallMillis) {
+        return topic.hasForgotten()
+                && append.producer() != Append.NO_PRODUCER
+                && append.digest() != Append.NO_DIGEST
+                && append.transaction() == null
+                && PushedOut.isRecent(topic.forgottenThroughSeconds, wallMillis / 1000)
+                && indexOf(topic.producers, append.producer()) < 0;
+    }
+
+    private static boolean isOldEnoughForARetry(Topic topic, Append append, long wallMillis) {
+        long doubtedThroughSeconds = topic.forgottenThroughSeconds + SKEW_SECONDS;
+        return append.maxTimestamp() >= 0
+                && append.maxTimestamp() / 1000 <= doubtedThroughSeconds
+                && ProducerIds.issuedAtMillis(append.producer(), wallMillis) / 1000 <= doubtedThroughSeconds;
+    }
+
+    private static PushedOut.Verdict judgeByTraces(Topic topic, Append append, long wallMillis) {
+        PushedOut pushedOut = topic.rare.pushedOut();
+        return pushedOut == null ? PushedOut.Verdict.NEW : pushedOut.judge(append, wallMillis);
     }
 
     /** Says whether it forgot any. */

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.protocol.Control;
+import io.cleave.core.table.Commit;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,6 +87,40 @@ class MachineHealthTest {
         stage.run(120_000);
 
         assertThat(stage.ownedBy(3)).containsAll(owned);
+    }
+
+    /** As on one crowded host, where chance decides which machine is the latest for a while. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0.2, 0.4, 0.6, 0.8})
+    void nothingMovesIfAllMachinesAreHeldUpAboutAsOften(double chance) {
+        Random random = new Random(1);
+        int commits = stage.commits.size();
+        for (int turn = 0; turn < 1500; turn++) {
+            for (int machine = 0; machine < 3; machine++) {
+                boolean heldUp = random.nextDouble() < chance;
+                stage.nodes.get(machine).silent = heldUp;
+                stage.nodes.get(machine + 3).silent = heldUp;
+            }
+            stage.run(400);
+            stage.nodes.forEach(node -> node.silent = false);
+            stage.run(400);
+        }
+
+        assertThat(stage.commits.subList(commits, stage.commits.size()))
+                .extracting(Commit::why)
+                .isEmpty();
+    }
+
+    @Test
+    void aSlowMachineStandsOutAmongOthersThatAreSometimesLate() {
+        stage.nodes.get(0).heartbeatMs = 700;
+        stage.nodes.get(3).heartbeatMs = 700;
+        for (int turn = 0; turn < 30; turn++) {
+            silenceFor(400, 1, 2, 4, 5);
+            stage.run(3400);
+        }
+
+        assertThat(stage.ownedBy(0)).isEmpty();
     }
 
     @Test
@@ -244,10 +281,10 @@ class MachineHealthTest {
         }
     }
 
-    private void silenceFor(long ms, int node) {
-        stage.nodes.get(node).silent = true;
+    private void silenceFor(long ms, int... nodes) {
+        IntStream.of(nodes).forEach(node -> stage.nodes.get(node).silent = true);
         stage.run(ms);
-        stage.nodes.get(node).silent = false;
+        IntStream.of(nodes).forEach(node -> stage.nodes.get(node).silent = false);
         stage.run(200);
     }
 }

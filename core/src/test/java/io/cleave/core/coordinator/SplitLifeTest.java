@@ -14,6 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SplitLifeTest {
     private final ScriptedCluster stage = new ScriptedCluster();
@@ -241,6 +242,99 @@ class SplitLifeTest {
         returnLateWithTheSource(split);
         stage.run(17_000);
         assertThat(stage.now(split).phase()).isEqualTo(Phase.ABORTED);
+    }
+
+    @Test
+    void aSplitOutlivesTheFailoversThatFollowALongRestart() {
+        stage.copied = 0;
+        Split split = stage.split(0);
+        restartWithoutTheSource(split, 65);
+        stage.run(45_000);
+        stage.bookiesAnswer = true;
+        stage.copied = 1;
+        stage.run(4000);
+        assertThat(stage.now(split).phase()).isEqualTo(Phase.DONE);
+    }
+
+    @Test
+    void itStillEndsInTimeIfThoseFailoversNeverDo() {
+        for (int restartsFor : List.of(65, 125)) {
+            stage.copied = 0;
+            Split split = stage.split(0);
+            restartWithoutTheSource(split, restartsFor);
+            stage.run(1000 * (210 - restartsFor));
+            assertThat(stage.now(split).phase()).isEqualTo(Phase.ABORTED);
+            stage.bookiesAnswer = true;
+            stage.nodes.forEach(node -> node.silent = false);
+            stage.run(80_000);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void itEndsInTimeIfRestartsComeInWaves(int secondsBetween) {
+        stage.copied = 0;
+        Split split = stage.split(0);
+        stage.bookiesAnswer = false;
+        stage.node(split.source()).silent = true;
+        stage.run(3000);
+        int wave = 30 - secondsBetween;
+        for (int i = 0; i < 7; i++) {
+            restartWithoutTheSource(split, wave);
+            stage.run(1000 * secondsBetween);
+        }
+        assertThat(stage.now(split).phase()).isEqualTo(Phase.ABORTED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7,9", "8,8"})
+    void eachOfSomeRestartsAddsTwelveSecondsAtMost(int restarts, int secondsApart) {
+        stage.copied = 0;
+        Split split = stage.split(0);
+        // The grace would be cut short if all were fit.
+        stage.node(destination(split)).writable = false;
+        for (int i = 0; i < restarts; i++) {
+            restartWithoutTheSource(split, 1);
+            stage.run(1000 * (secondsApart - 1));
+        }
+        stage.run(1000 * (30 + 12 * restarts - secondsApart * restarts));
+        assertThat(stage.now(split).phase()).isEqualTo(Phase.ABORTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {55, 65, 75})
+    void itEndsWithinAMinuteOfTheLastNodesReturn(int restartsFor) {
+        stage.copied = 0;
+        Split split = stage.split(0);
+        restartWithoutTheSource(split, restartsFor);
+        stage.run(60_000);
+        assertThat(stage.now(split).phase()).isEqualTo(Phase.ABORTED);
+    }
+
+    @Test
+    void aLongRestartGivesNoTimeToASplitThatBeginsAfterIt() {
+        for (int second = 0; second < 62; second++) {
+            stage.nodes.forEach(node -> node.run++);
+            stage.run(1000);
+        }
+        stage.bookiesAnswer = false;
+        stage.nodes.get((stage.partition(0).owner().node() + 1) % 6).silent = true;
+        stage.run(3000);
+        assertThat(stage.table.evicted()).isNotEmpty();
+        stage.copied = 0;
+        Split split = stage.split(0);
+        stage.run(30_100);
+        assertThat(stage.now(split).phase()).isEqualTo(Phase.ABORTED);
+    }
+
+    /** The others restart once a second, and no log can be closed. */
+    private void restartWithoutTheSource(Split split, int seconds) {
+        stage.bookiesAnswer = false;
+        stage.node(split.source()).silent = true;
+        for (int second = 0; second < seconds; second++) {
+            stage.nodes.forEach(node -> node.run++);
+            stage.run(1000);
+        }
     }
 
     /** Two machines are evicted, their logs can't be closed, and they return 5 s before the deadline. */

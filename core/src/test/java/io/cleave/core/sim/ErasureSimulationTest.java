@@ -30,6 +30,11 @@ class ErasureSimulationTest {
     }
 
     @Test
+    void faultsDelayItsEndNoMoreThanTheManualSays() throws IOException {
+        Seeds.runAll(6, "mvn -pl core test -Dtest='ErasureSimulationTest#faults*'", ErasureSimulationTest::playFaults);
+    }
+
+    @Test
     void deletedRecordsStopCountingAsKeptWithoutARewrite() {
         World world = new World(1, null);
         Cluster cluster = clusterIn(world, 100 * RETENTION_MS);
@@ -73,14 +78,7 @@ class ErasureSimulationTest {
     private static void playAges(long seed, @Nullable Consumer<String> trace) {
         World world = new World(seed, trace);
         Cluster cluster = clusterIn(world, RETENTION_MS);
-        List<OrdinaryTopic> topics = namesFor(seed).stream()
-                .map(name -> new OrdinaryTopic(cluster, name))
-                .toList();
-        world.runFor(world.between(RETENTION_MS / 2, RETENTION_MS) * MS);
-        cluster.leader()
-                .request(
-                        new OperatorRequest.SetRetention(null, null, RETENTION_MS / 4, false, "operator"),
-                        answer -> {});
+        List<OrdinaryTopic> topics = topicsThatBecomeKept(cluster, seed);
         Operator operator = new Operator(cluster, namesFor(seed), 10 * SECOND);
         for (int second = 0; second < 50; second++) {
             world.runFor(SECOND);
@@ -89,6 +87,37 @@ class ErasureSimulationTest {
                     () -> "a record is still served after " + topic.oldestAgeMs() + " ms"));
         }
         operator.stop();
+    }
+
+    private static void playFaults(long seed, @Nullable Consumer<String> trace) {
+        World world = new World(seed, trace);
+        Cluster cluster = clusterIn(world, RETENTION_MS);
+        List<OrdinaryTopic> topics = topicsThatBecomeKept(cluster, seed);
+        Operator operator = new Operator(cluster, namesFor(seed), 10 * SECOND);
+        cluster.wire.setWeather(BackgroundFaults.draw(world));
+        cluster.nemesis.start(world.between(SECOND, 8 * SECOND));
+        for (int second = 0; second < 120; second++) {
+            world.runFor(SECOND);
+            for (OrdinaryTopic topic : topics) {
+                long bound = RETENTION_MS * 11 / 8 + topic.excusedMs(RETENTION_MS);
+                world.require(
+                        topic.oldestAgeMs() <= bound,
+                        () -> "a record is still served after %d ms, and not %d".formatted(topic.oldestAgeMs(), bound));
+            }
+        }
+        operator.stop();
+    }
+
+    private static List<OrdinaryTopic> topicsThatBecomeKept(Cluster cluster, long seed) {
+        List<OrdinaryTopic> topics = namesFor(seed).stream()
+                .map(name -> new OrdinaryTopic(cluster, name))
+                .toList();
+        cluster.world.runFor(cluster.world.between(RETENTION_MS / 2, RETENTION_MS) * MS);
+        cluster.leader()
+                .request(
+                        new OperatorRequest.SetRetention(null, null, RETENTION_MS / 4, false, "operator"),
+                        answer -> {});
+        return topics;
     }
 
     private static Cluster clusterIn(World world, long retentionMs) {

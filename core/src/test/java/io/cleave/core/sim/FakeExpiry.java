@@ -1,6 +1,7 @@
 package io.cleave.core.sim;
 
 import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.log.BackupMark;
 import io.cleave.core.log.ExpiryWish;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Incarnation;
@@ -34,6 +35,11 @@ final class FakeExpiry {
 
     private final List<Consumer<LogCut>> releaseObservers = new ArrayList<>();
     private ExpiryWish wish = ExpiryWish.NONE;
+    private BackupMark newestBackup = BackupMark.NONE;
+
+    /** By log, the entry from which a restore of the newest backup would replay it. */
+    private final Map<Long, Long> pinned = new HashMap<>();
+
     private int releases;
     private boolean isUneven;
     private boolean isPaused;
@@ -70,6 +76,19 @@ final class FakeExpiry {
     /** From now on some logs age much later than others, as when their keeper is away or the size limit picks the others. */
     void ageUnevenly() {
         isUneven = true;
+    }
+
+    /** What a restore would replay stays until the next backup. */
+    void markBackup(Table table) {
+        newestBackup = new BackupMark(table.version(), world.now() / World.MS);
+        pinned.clear();
+        writtenAt.keySet().stream()
+                .filter(logId -> table.mayReplay(Incarnation.ofLog(logId)))
+                .forEach(logId -> pinned.put(logId, replayFrom.applyAsLong(logId)));
+    }
+
+    BackupMark newestBackup() {
+        return newestBackup;
     }
 
     void setPaused(boolean paused) {
@@ -134,7 +153,8 @@ final class FakeExpiry {
                 old++;
             }
             wanted.put(logId, old > firstKept(logId) ? old : 0);
-            dropBelow(logId, Math.min(old, table.rounds().droppableBelow(logId)));
+            long unpinned = Math.min(old, pinned.getOrDefault(logId, old));
+            dropBelow(logId, Math.min(unpinned, table.rounds().droppableBelow(logId)));
             if (!mayBeReplayed
                     && firstKept(logId) >= needed
                     && table.rounds().cut().of(logId) > 0) {

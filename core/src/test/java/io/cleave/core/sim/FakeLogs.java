@@ -1,6 +1,8 @@
 package io.cleave.core.sim;
 
 import io.cleave.core.bytes.ByteReader;
+import io.cleave.core.log.BackupMark;
+import io.cleave.core.log.DiskUsage;
 import io.cleave.core.log.EntryHeader;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.ExpiryWish;
@@ -145,6 +147,9 @@ final class FakeLogs implements LogLayer {
         return log(writer.logId()).closed;
     }
 
+    /** What every node finds on its own disk. */
+    DiskUsage disks = DiskUsage.UNKNOWN;
+
     /** Tells every writer that only the disks' reserves are left. */
     void fillDisks() {
         whenFull.forEach(writer -> writer.accept(true));
@@ -203,6 +208,11 @@ final class FakeLogs implements LogLayer {
                 log.opened = true;
                 whenFull.add(isFull -> life.execute(() -> listener.full(isFull)));
                 return new FakeLogWriter(FakeLogs.this, host, logId, listener);
+            }
+
+            @Override
+            public DiskUsage diskUsage() {
+                return disks;
             }
 
             @Override
@@ -280,6 +290,11 @@ final class FakeLogs implements LogLayer {
             }
 
             @Override
+            public CompletableFuture<BackupMark> newestBackup() {
+                return CompletableFuture.completedFuture(expiry.newestBackup());
+            }
+
+            @Override
             public ExpiryWish expiryWish() {
                 return expiry.wish();
             }
@@ -315,16 +330,21 @@ final class FakeLogs implements LogLayer {
                 byte[] record = record(logId, entry, position);
                 recordsRead++;
                 if (unreadable.contains(logId)) {
-                    return CompletableFuture.failedFuture(new IOException("no copy can be reached"));
+                    var failed = CompletableFuture.<byte[]>failedFuture(new IOException("no copy can be reached"));
+                    return stalledReads < 1 ? failed : stall().thenCompose(over -> failed);
                 }
 
                 if (world.chance(stalledReads)) {
-                    CompletableFuture<Boolean> stall = new CompletableFuture<>();
-                    world.after(8 * World.SECOND, () -> life.execute(() -> stall.complete(true)));
-                    return stall.thenCompose(over -> unlessGone(logId, entry, record));
+                    return stall().thenCompose(over -> unlessGone(logId, entry, record));
                 }
                 return remotely(host, life, () -> unlessGone(logId, entry, record))
                         .thenCompose(read -> read);
+            }
+
+            private CompletableFuture<Boolean> stall() {
+                CompletableFuture<Boolean> over = new CompletableFuture<>();
+                world.after(8 * World.SECOND, () -> life.execute(() -> over.complete(true)));
+                return over;
             }
         };
     }

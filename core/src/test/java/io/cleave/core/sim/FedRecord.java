@@ -14,9 +14,15 @@ record FedRecord(PartitionRef member, long offset, CarriedRecord contents) {
 
     private static final int BYTES = 4 * Integer.BYTES + 2 * Long.BYTES;
 
-    /** It is soon full, so that members' batches are often cut. */
     static final class Gatherer implements FeedBatch {
-        private final ByteBuffer bytes = ByteBuffer.allocate(7 * BYTES);
+        /** It is then soon full, so that members' batches are often cut. */
+        static final int FEW_RECORDS = 7;
+
+        private final ByteBuffer bytes;
+
+        Gatherer(int mostRecords) {
+            bytes = ByteBuffer.allocate(mostRecords * BYTES);
+        }
 
         @Override
         public long add(PartitionRef member, StoredBatch batch, long from) {

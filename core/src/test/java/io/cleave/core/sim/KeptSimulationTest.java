@@ -62,15 +62,21 @@ class KeptSimulationTest {
         cluster.heal();
         cluster.fakeLogs().stalledReads = 0;
         int releases = expiry.releases();
+        long readsOfAPass = MOST_READS_OF_A_RECORD
+                * topics.stream().mapToLong(KeptTopic::recordsWritten).sum();
         awaitRewrites(
-                "rounds finish again", () -> expiry.releases() > releases + 2, Cluster.RECOVERY_BOUND, cluster, topics);
+                "rounds finish again",
+                () -> expiry.releases() > releases + 2,
+                Cluster.RECOVERY_BOUND,
+                readsOfAPass,
+                cluster);
         awaitReads(cluster, topics);
         awaitRewrites(
                 "old values and tombstones go",
                 () -> topics.stream().allMatch(KeptTopic::isClean),
                 90 * SECOND,
-                cluster,
-                topics);
+                0,
+                cluster);
         cluster.restartEverything();
         awaitReads(cluster, topics);
     }
@@ -90,14 +96,11 @@ class KeptSimulationTest {
                 world.between(256 << 10, 64 << 20));
     }
 
-    /** At tiny limits a rewrite reads one batch at a time. The bound leaves out those round trips, up to one pass's worth. */
-    private static void awaitRewrites(
-            String what, BooleanSupplier done, long bound, Cluster cluster, List<KeptTopic> topics) {
+    /** At tiny limits a rewrite reads one batch at a time. The bound leaves out those round trips, up to {@code mostReads}. */
+    private static void awaitRewrites(String what, BooleanSupplier done, long bound, long mostReads, Cluster cluster) {
         World world = cluster.world;
         long deadline = world.now() + bound;
         long readBefore = cluster.fakeLogs().recordsRead;
-        long mostReads = MOST_READS_OF_A_RECORD
-                * topics.stream().mapToLong(KeptTopic::recordsWritten).sum();
         while (!done.getAsBoolean()) {
             long reads = Math.min(mostReads, cluster.fakeLogs().recordsRead - readBefore);
             world.require(world.now() < deadline + reads * ROUND_TRIP, () -> "stuck: waited too long until " + what);

@@ -21,6 +21,8 @@ public final class KeyedBatches implements BatchFormat {
 
     private static final int ROW_BYTES = 1 + 4 + 1 + 4 + 8;
 
+    int recordsInAnOffer = FedRecord.Gatherer.FEW_RECORDS;
+
     /** @param value different for each record of a topic, also for a tombstone */
     public record Row(long offset, int key, boolean isTombstone, int value, long timestamp) {}
 
@@ -97,7 +99,7 @@ public final class KeyedBatches implements BatchFormat {
 
     @Override
     public FeedBatch newFeedBatch() {
-        return new FedRecord.Gatherer();
+        return new FedRecord.Gatherer(recordsInAnOffer);
     }
 
     @Override

@@ -425,7 +425,7 @@ class LateGroupChangesTest {
         });
     }
 
-    private static Sender joined(StockScript s, StockConnection over) {
+    static Sender joined(StockScript s, StockConnection over) {
         GroupResponse.Joined joined = ask(s, over, join()).orElseThrow();
         Sender member = new Sender(joined.memberId(), INSTANCE.instanceId(), joined.generation());
         var synced = ask(s, over, new GroupRequest.Sync(GROUP, member, "", "", Map.of()));
@@ -444,7 +444,7 @@ class LateGroupChangesTest {
                 true);
     }
 
-    private static <R> Optional<R> ask(StockScript s, StockConnection over, GroupRequest<R> request) {
+    static <R> Optional<R> ask(StockScript s, StockConnection over, GroupRequest<R> request) {
         return s.scenario.awaitAnswer(answer -> over.change(request, answer));
     }
 

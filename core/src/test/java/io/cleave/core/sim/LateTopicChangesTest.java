@@ -11,6 +11,7 @@ import static io.cleave.core.sim.StockScript.play;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.ordering.ClientConnection;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Handover;
@@ -340,6 +341,34 @@ class LateTopicChangesTest {
             assertThat(s.trimAll(trimmer)).isEqualTo(REFUSED);
             assertThat(s.edit(editor, 1)).isEqualTo(REFUSED);
             assertThat(s.trimAll(s.gateway(1, ONE))).isEqualTo(SERVED);
+        });
+    }
+
+    /** The client sent it before the second append and gave up. To the owner it is a new request. */
+    @Test
+    void aDeletionToTheEndThatNobodyRepeatedHidesNoLaterRecord() {
+        play(s -> {
+            s.append(0);
+            StockConnection held = s.gateway(1, ONE);
+            s.append(0);
+            s.trimAll(held);
+
+            long start = s.startOf(0);
+
+            KnownBug.stillShows(
+                    "late-request-without-a-trace", () -> assertThat(start).isLessThan(2));
+        });
+    }
+
+    @Test
+    void aRestartOfAllNodesCostsAGatewaysHealthyClientNothing() {
+        play(s -> {
+            StockConnection healthy = s.gateway(1, ONE);
+            s.restartEverything();
+            StockConnection.Answer first = s.edit(healthy, 1);
+
+            KnownBug.stillShows(
+                    "admin-refused-after-failover", () -> assertThat(first).isEqualTo(SERVED));
         });
     }
 

@@ -5,14 +5,23 @@ import static io.cleave.core.sim.World.SECOND;
 
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.lifecycle.Losses;
+import io.cleave.core.protocol.TopicOrder;
+import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Retention;
 import io.cleave.core.table.Table;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.TopicAction;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +43,30 @@ class LossSimulationTest {
                 (seed, trace) -> new Story(new World(seed, trace)).loseAnHeirsLog());
     }
 
+    @Test
+    void partitionsThatGoWithTheirOwnerSoonAfterTheAcceptanceAreMadeAgain() throws IOException {
+        Seeds.runAll(
+                30,
+                "mvn -pl core test -Dtest=LossSimulationTest",
+                (seed, trace) -> new Story(new World(seed, trace), ClusterShape.plain()).loseALivingOwnersPartitions());
+    }
+
+    @Test
+    void restoresLossesAndChangesOfRetentionInAnyOrderTakeNoKeptRecordThatWasLeft() throws IOException {
+        Seeds.runAll(
+                20,
+                "mvn -pl core test -Dtest=LossSimulationTest#restores*",
+                (seed, trace) -> new Story(new World(seed, trace)).mixProcedures());
+    }
+
+    @Test
+    void restoresAndLossesAmongFaultsOfEveryKindTakeNoneEither() throws IOException {
+        Seeds.runAll(
+                10,
+                "mvn -pl core test -Dtest=LossSimulationTest#restoresAnd*",
+                (seed, trace) -> new Story(new World(seed, trace)).withStorms().mixProcedures());
+    }
+
     private static final class Story {
         private final World world;
         private final Cluster cluster;
@@ -41,13 +74,22 @@ class LossSimulationTest {
         private final List<SurvivingTopic> topics = new ArrayList<>();
 
         private Map<Long, Long> afterCreation = Map.of();
+        private boolean hasStorms;
 
         Story(World world) {
+            this(world, ClusterShape.draw(world));
+        }
+
+        Story(World world, ClusterShape shape) {
             this.world = world;
-            ClusterShape shape = ClusterShape.draw(world);
             cluster = new Cluster(
                     world, shape.withLimits(shape.limits().withRewrites(KeptSimulationTest.tinyLimits(world))));
             logs = cluster.fakeLogs();
+        }
+
+        Story withStorms() {
+            hasStorms = true;
+            return this;
         }
 
         void play() {
@@ -86,6 +128,51 @@ class LossSimulationTest {
             topics.forEach(SurvivingTopic::awaitWhole);
         }
 
+        void mixProcedures() {
+            awaitRest();
+            logs.expiry.start(cluster, Duration.ofMillis(world.between(1000, 8000)));
+            for (SurvivingTopic.Kind kind : List.of(SurvivingTopic.Kind.LONG_LIVED, SurvivingTopic.Kind.COMPACTED)) {
+                topics.add(new SurvivingTopic(cluster, "surviving/" + kind + "/" + world.random.nextInt(1000), kind));
+            }
+            for (int procedure = 0; procedure < 3; procedure++) {
+                changeRetention();
+                moveAndKill();
+                if (world.chance(0.6)) {
+                    restoreNewestBackup();
+                } else {
+                    loseDisks(true);
+                }
+                topics.forEach(topic -> topic.setWriting(false));
+                topics.forEach(SurvivingTopic::awaitWhole);
+                topics.forEach(topic -> topic.setWriting(true));
+                logs.expiry.setPaused(false);
+            }
+        }
+
+        private void changeRetention() {
+            long reclaimAfterMs = world.chance(0.5) ? Retention.AUTOMATIC : world.between(1000, 3000);
+            cluster.leader()
+                    .request(
+                            new OperatorRequest.SetRetention(
+                                    world.between(1000, 8000), null, reclaimAfterMs, true, "operator"),
+                            answer -> {});
+        }
+
+        private void restoreNewestBackup() {
+            storm();
+            SimulatedBackup backup = new SimulatedBackup(cluster, topics);
+            while (world.chance(0.5)) {
+                world.runFor(world.between(SECOND, 6 * SECOND));
+                backup = new SimulatedBackup(cluster, topics);
+            }
+            changeRetention();
+            moveAndKill();
+            world.runFor(world.between(SECOND, 15 * SECOND));
+            backup.restore();
+            storm();
+            awaitRest();
+        }
+
         void loseAnHeirsLog() {
             awaitRest();
             SurvivingTopic topic = new SurvivingTopic(cluster, "inherited", SurvivingTopic.Kind.ORDINARY);
@@ -105,11 +192,59 @@ class LossSimulationTest {
             topic.awaitWhole();
         }
 
+        void loseALivingOwnersPartitions() {
+            awaitRest();
+            InsistentClient client = new InsistentClient(cluster);
+            PartitionRef first = PartitionRef.named("wide");
+            client.order(TopicOrder.of(TopicAction.CREATE, first, 16), Set.of(Outcome.ALREADY_EXISTS), result -> {});
+            client.awaitAnswers();
+            awaitRest();
+            Table before = cluster.store.table();
+            List<PartitionRef> partitions =
+                    IntStream.range(0, 16).mapToObj(first::sibling).toList();
+            Incarnation victim = world.any(partitions.stream()
+                    .map(each -> before.partitionOf(each.hash()).owner())
+                    .filter(owner ->
+                            !owner.equals(before.partitionOf(first.hash()).owner()))
+                    .toList());
+            NodeHost replaced = world.any(cluster.nodes.stream()
+                    .filter(node -> node.id() != victim.node())
+                    .toList());
+            cluster.nemesis.strike(Nemesis.Fault.KILL, replaced, 100 * MS);
+            awaitRest();
+
+            logs.losses.lose(
+                    victim.logId(), 0, Objects.requireNonNull(logs.durableEnds().get(victim.logId())), before);
+            while (Losses.firstSettingsVersion(cluster.store.table()) == Losses.firstSettingsVersion(before)) {
+                cluster.leader().request(new OperatorRequest.AcceptLoss(replaced.id(), "operator"), answer -> {});
+                world.runFor(10 * MS);
+            }
+            world.runFor(world.between(MS, world.chance(0.7) ? 100 * MS : 2 * SECOND));
+            cluster.nemesis.strike(Nemesis.Fault.KILL, cluster.hostOf(victim), SECOND);
+            awaitRest();
+
+            partitions.forEach(each -> client.append(
+                    new Append(each, false, Append.NO_PRODUCER, -1, -1, 1, 0, ByteBuffer.allocate(10)), result -> {}));
+            client.awaitAnswers();
+        }
+
+        /** Returns while the last faults may still be under way. */
+        private void storm() {
+            while (hasStorms && world.chance(0.7)) {
+                world.runFor(world.between(MS, SECOND));
+                cluster.nemesis.strike(
+                        world.any(List.of(Nemesis.Fault.values())),
+                        world.any(cluster.hosts()),
+                        world.between(100 * MS, 4 * SECOND));
+            }
+        }
+
         private void moveAndKill() {
             Operator operator = new Operator(
                     cluster,
                     topics.stream().map(topic -> topic.ref.topic()).toList(),
                     world.between(300 * MS, 2 * SECOND));
+            storm();
             world.runFor(world.between(SECOND, 8 * SECOND));
             cluster.nemesis.strike(Nemesis.Fault.KILL, world.any(topics).owner(), SECOND);
             world.runFor(world.between(SECOND, 4 * SECOND));
@@ -152,6 +287,7 @@ class LossSimulationTest {
                 cluster.leader().request(new OperatorRequest.AcceptLoss(replaced.id(), "operator"), answer -> {});
                 world.runFor(100 * MS);
             }
+            storm();
             cluster.await(
                     "every node has heard of the loss",
                     () -> cluster.nodes.stream()

@@ -27,6 +27,8 @@ import java.util.function.Consumer;
 
 /** Drives the shipped {@link Node}, as the server's node role does. */
 public final class NodeHost extends FollowingHost {
+    final KeyedBatches batches = new KeyedBatches();
+
     private static final long MAX_BATCHING = World.MS;
     /** Takes the newest record of whatever it is shown, so the history will miss any that was shown too soon. */
     private final Broker.Watcher liveReader = new Broker.Watcher() {
@@ -76,6 +78,10 @@ public final class NodeHost extends FollowingHost {
 
     public String machine() {
         return info.machine();
+    }
+
+    public boolean isRefusingAppends() {
+        return isRunning() && node.status().refusingAppends();
     }
 
     boolean isServing() {
@@ -205,7 +211,7 @@ public final class NodeHost extends FollowingHost {
                         task -> after(world.between(1000, 10 * World.MS), task),
                         liveReader,
                         this::log,
-                        new KeyedBatches()));
+                        batches));
     }
 
     private void log(String line) {

@@ -5,6 +5,8 @@ import static io.cleave.core.sim.World.MS;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Table;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.StoredBatch;
@@ -12,10 +14,12 @@ import io.cleave.core.topic.TopicView;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 
 /** Writes to a topic without settings, and demands that each record can be read until it has reached the cluster's retention. */
 final class OrdinaryTopic {
     private static final long PRODUCER = 78;
+    private static final long LONGEST_USUAL_GAP = 1000 * MS;
 
     private final Cluster cluster;
     private final World world;
@@ -28,6 +32,11 @@ final class OrdinaryTopic {
 
     private final List<Append> sent = new ArrayList<>();
     private final List<Long> acknowledgedAt = new ArrayList<>();
+    private final List<Long> ownerChangedAt = new ArrayList<>();
+
+    /** By when each ended, the spans of over {@link #LONGEST_USUAL_GAP} in which nobody served the topic. */
+    private final TreeMap<Long, Long> outages = new TreeMap<>();
+
     private long lookedAt;
     private int acknowledged;
 
@@ -43,7 +52,12 @@ final class OrdinaryTopic {
         client = new Client(cluster);
         ref = PartitionRef.named(name);
         rows = new KeptRecords(world, name);
-        cluster.store.observe((before, commit) -> age(before.retention().ageMs()));
+        cluster.store.observe((before, commit) -> {
+            age(before.retention().ageMs());
+            if (!ownerIn(before).equals(ownerIn(before.apply(commit)))) {
+                ownerChangedAt.add(world.now());
+            }
+        });
         step();
     }
 
@@ -58,6 +72,20 @@ final class OrdinaryTopic {
     /** Of the oldest record that could be read at the last look, counted from its acknowledgement. */
     long oldestAgeMs() {
         return start < acknowledgedAt.size() ? (lookedAt - acknowledgedAt.get((int) start)) / MS : 0;
+    }
+
+    /** What the manual adds to that record's stay: an eighth of the retention for each change of owner, and the outages. */
+    long excusedMs(long retentionMs) {
+        long since = lookedAt - oldestAgeMs() * MS;
+        long changes = ownerChangedAt.stream().filter(at -> at > since).count();
+        long away = outages.tailMap(since).values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+        return changes * retentionMs / 8 + away / MS;
+    }
+
+    private Incarnation ownerIn(Table table) {
+        return table.partitionOf(ref.hash()).owner();
     }
 
     private void step() {
@@ -101,6 +129,9 @@ final class OrdinaryTopic {
     private void check(TopicView view, LogReader logs) {
         age(cluster.store.table().retention().ageMs());
         start = view.start(logs).join();
+        if (world.now() - lookedAt > LONGEST_USUAL_GAP) {
+            outages.put(world.now(), world.now() - lookedAt);
+        }
         lookedAt = world.now();
         world.require(
                 start <= mayBeGone,

@@ -2,6 +2,8 @@ package io.cleave.core.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.group.GroupError;
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
@@ -86,6 +88,50 @@ class ProducerMemoryTest {
     }
 
     @Test
+    void soDoTheFirstFewProducersOfEachOfANeighboursTopics() {
+        Scenario.idle(SMALL, s -> {
+            NodeHost node = GroupMemoryTest.addTenants(s);
+            String sound = topicAt(s, node, "a.");
+            start(s, sound, 0, 1);
+            int topics = 0;
+            while (start(s, topicAt(s, node, "b." + topics + "."), 0, 1).contains(Outcome.OK)) {
+                assertThat(++topics).isLessThan(FLOOD);
+            }
+
+            assertThat(IntStream.range(0, topics)
+                            .mapToObj(i -> start(s, topicAt(s, node, "b." + i + "."), 1, 3))
+                            .flatMap(List::stream))
+                    .containsOnly(Outcome.OK, Outcome.TOO_MANY_PRODUCERS);
+            assertThat(start(s, sound, 1, 50)).containsOnly(Outcome.OK);
+        });
+    }
+
+    @Test
+    void andSoDoANeighboursCommitsThatAreNeverRefused() {
+        Scenario.idle(SMALL, s -> {
+            NodeHost node = GroupMemoryTest.addTenants(s);
+            List<String> sound = List.of(topicAt(s, node, "a."), topicAt(s, node, "nobodys"));
+            sound.forEach(topic -> start(s, topic, 0, 1));
+            String readers = GroupMemoryTest.groupsAt(s, node, "a.", 1).get(0);
+            String greedy = GroupMemoryTest.groupsAt(s, node, "b.", 1).get(0);
+            List.of(readers, greedy).forEach(group -> GroupMemoryTest.commit(s, node, group, 0, 1, ""));
+            int topics = 0;
+            while (start(s, topicAt(s, node, "b." + topics + "."), 0, 1).contains(Outcome.OK)) {
+                assertThat(++topics).isLessThan(FLOOD);
+            }
+
+            assertThat(GroupMemoryTest.commit(s, node, greedy, 0, 250, "")).isEqualTo(GroupError.NONE);
+
+            assertThat(start(s, topicAt(s, node, "b.0."), 1, 1)).containsOnly(Outcome.TOO_MANY_PRODUCERS);
+            assertThat(GroupMemoryTest.commit(s, node, readers, 1, 5, "")).isEqualTo(GroupError.NONE);
+            for (String topic : sound) {
+                assertThat(start(s, topic, 1, 10)).containsOnly(Outcome.OK);
+                assertThat(start(s, topic, 11, 100)).endsWith(Outcome.TOO_MANY_PRODUCERS);
+            }
+        });
+    }
+
+    @Test
     void aLackOfMemoryMakesNoTopicForgetItsProducersEarly() {
         Scenario.idle(0, null, SMALL, s -> {
             NodeHost node = GroupMemoryTest.addTenants(s);
@@ -111,6 +157,9 @@ class ProducerMemoryTest {
             long then = s.ownerOf("t").wallMillis();
             long producer = ProducerIds.issuedAt(then, -1);
             assertThat(append(s, stockBatch(producer, 0, 0, then)).outcome()).isEqualTo(Outcome.OK);
+            assertThat(append(s, stockBatch(producer, 0, 1, then)).outcome()).isEqualTo(Outcome.OK);
+            long idle = ProducerIds.issuedAt(then, 1L << 61);
+            assertThat(append(s, stockBatch(idle, 0, 0, then)).outcome()).isEqualTo(Outcome.OK);
             long renumbering = ProducerIds.issuedAt(then, 1L << 62);
             assertThat(append(s, stockBatch(renumbering, 0, 0, then)).outcome()).isEqualTo(Outcome.OK);
             assertThat(start(s, "t", 0, 10_000)).endsWith(Outcome.TOO_MANY_PRODUCERS);
@@ -126,11 +175,21 @@ class ProducerMemoryTest {
                     .allMatch(retry -> append(s, retry).equals(Appended.UNPROVABLE_RETRY));
             // kafkajs stamps its retry anew, and keeps its numbers.
             assertThat(append(s, stockBatch(producer, 0, 0, now))).isEqualTo(Appended.UNPROVABLE_RETRY);
-            assertThat(append(s, stockBatch(producer, 0, 1, now).resuming()).outcome())
+            assertThat(append(s, stockBatch(producer, 0, 2, now).resuming()).outcome())
                     .isEqualTo(Outcome.OK);
             assertThat(List.of(
                             stockBatch(renumbering, 1, 0, now), stockBatch(ProducerIds.issuedAt(now, -1), 1, 0, then)))
                     .allMatch(fresh -> append(s, fresh).outcome() == Outcome.OK);
+
+            // A batch that follows on from its producer's last is no retry, however old its records are.
+            assertThat(append(s, stockBatch(idle, 0, 2, then))).isEqualTo(Appended.UNPROVABLE_RETRY);
+            Appended next = append(s, stockBatch(idle, 0, 1, then));
+            assertThat(next.outcome()).isEqualTo(Outcome.OK);
+            loseOwnerOf(s, "t");
+            assertThat(append(s, stockBatch(idle, 0, 1, then))).isEqualTo(next);
+            Appended first = append(s, stockBatch(ProducerIds.issuedAt(then, 1L << 60), 0, 0, then));
+            KnownBug.stillShows(
+                    "crowd-stops-streams", () -> assertThat(first.outcome()).isEqualTo(Outcome.OK));
         });
     }
 

@@ -54,9 +54,16 @@ final class ReplayAudit {
                     .as("the replay of %s", topic.name())
                     .usingRecursiveComparison()
                     .withEqualsForType((one, other) -> one.view().equals(other.view()), ByteWriter.class)
+                    .withEqualsForFields(ReplayAudit::isSameOrNextSecond, "producers.lastWriteSeconds")
                     .ignoringFields(UNSTORED)
                     .isEqualTo(topic);
         }
         return durable.size();
+    }
+
+    /** An owner dates a write as it serves it, and a replay by when its entry was sealed. A later date only keeps a producer longer. */
+    private static boolean isSameOrNextSecond(Object replayed, Object owners) {
+        long later = (Long) replayed - (Long) owners;
+        return later == 0 || later == 1;
     }
 }

@@ -39,7 +39,7 @@ final class ScriptedKeptTopic {
     void append(int offset) {
         Row row = records.add(offset, false);
         ByteBuffer batch = ByteBuffer.wrap(KeyedBatches.encode(offset, List.of(row)));
-        Append append = new Append(ref, true, Append.NO_PRODUCER, 0, -1, 1, row.timestamp(), batch);
+        Append append = new Append(ref, true, Append.NO_PRODUCER, 0, -1, 1, row.timestamp(), batch).withKeys();
         s.<List<Appended>>awaitAnswer(
                 answer -> owner().call(broker -> broker.append(Broker.NO_RING, List.of(append), answer)));
     }

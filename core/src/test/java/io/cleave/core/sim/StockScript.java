@@ -20,11 +20,13 @@ import io.cleave.core.table.Split;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.RecordDeletion;
+import io.cleave.core.topic.TopicView;
 import io.cleave.core.topic.settings.TopicSetting;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** Stock clients' calls, one at a time, to a {@link Scenario}'s topic and group. */
@@ -138,6 +140,17 @@ final class StockScript {
                 List.of(batch),
                 results -> answer.accept(results.get(0).outcome()))));
         assertThat(outcome).isEqualTo(Outcome.OK);
+    }
+
+    long startOf(int partition) {
+        PartitionRef ref = PartitionRef.named(TOPIC, partition);
+        NodeHost owner = scenario.cluster.nodes.get(ownerOf(ref.hash()));
+        TopicView view = scenario.awaitAnswer(answer -> owner.call(broker -> broker.readState(
+                Broker.NO_RING,
+                owner.nanos(),
+                List.of(ref),
+                results -> answer.accept(Objects.requireNonNull(results.get(0).view())))));
+        return view.start(scenario.cluster.fakeLogs().unexpired()).join();
     }
 
     void startMove(long hash, int node) {

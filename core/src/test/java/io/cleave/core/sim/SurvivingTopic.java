@@ -87,6 +87,12 @@ final class SurvivingTopic {
         owed.removeIf(textOf(lostEntry)::contains);
     }
 
+    /** Returns what excuses, at a restore, all that wasn't acknowledged by now. */
+    Runnable backUp() {
+        Set<String> saved = Set.copyOf(acknowledged.keySet());
+        return () -> acknowledged.keySet().retainAll(saved);
+    }
+
     /** A kept topic must come to be read to its end without an error. In an ordinary one, only what is lost may fail. */
     void awaitWhole() {
         long deadline = world.now() + 20 * Cluster.RECOVERY_BOUND;

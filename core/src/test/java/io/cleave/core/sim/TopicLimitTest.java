@@ -9,7 +9,6 @@ import io.cleave.core.group.GroupError;
 import io.cleave.core.group.GroupIds;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.group.OffsetKey;
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
@@ -26,8 +25,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -37,7 +34,7 @@ import org.junit.jupiter.api.Timeout;
 
 /** Five nodes with six partitions each, and memory for about 180 topics besides the reserve. */
 class TopicLimitTest {
-    private static final ClusterShape SMALL = new ClusterShape(
+    static final ClusterShape SMALL = new ClusterShape(
             5,
             5,
             1,
@@ -146,14 +143,14 @@ class TopicLimitTest {
             s.manage(victim, TopicAction.CREATE, heavy);
             String group = GroupMemoryTest.groupsAt(s, victim, "readers", 1).get(0);
             GroupMemoryTest.commit(s, victim, group, 0, 1, "");
-            // The first few producers of each topic, and a group's offsets, may grow beyond the limit.
+            // Producers may grow beyond the limit, and so may a commit that has a known partition.
             s.appendAll(
                     victim,
                     fill(s, victim).stream()
                             .flatMap(topic -> IntStream.range(0, 4)
                                     .mapToObj(producer -> new Batch(0, topic, producer, 0, 1, 0).attempt(0)))
                             .toList());
-            GroupMemoryTest.commit(s, victim, group, 1, 280, "");
+            GroupMemoryTest.commit(s, victim, group, 0, 281, "");
             s.world.runFor(4 * SECOND);
 
             victim.crash();
@@ -171,51 +168,6 @@ class TopicLimitTest {
             victim.start();
             s.await("its own node has it back", () -> s.ownerOf(heavy).equals(victim) && s.cluster.isAtRest());
             assertThat(s.manage(victim, TopicAction.CHECK, heavy)).isEqualTo(Outcome.OK);
-        });
-    }
-
-    @Test
-    void aFailoverFindsRoomAfterTheTopicsOfFullNodesHaveGrownLongHistories() {
-        failOverFullNodeAfter(255, (topic, round) -> new Batch(0, topic, Append.NO_PRODUCER, -1, 1, 0), Runnable::run);
-    }
-
-    @Test
-    void andAfterEachHasHadFourProducers() {
-        failOverFullNodeAfter(
-                4,
-                (topic, round) -> new Batch(0, topic, round, 0, 1, 0),
-                check -> KnownBug.stillShows("kb21-holes-in-the-reserve", check::run));
-    }
-
-    private static void failOverFullNodeAfter(
-            int rounds, BiFunction<String, Integer, Batch> batchOf, Consumer<Runnable> judge) {
-        ClusterShape onePartitionEach =
-                new ClusterShape(3, 3, 1, 3, 3, Duration.ZERO, SMALL.limits(), SMALL.patience());
-        Scenario.idle(onePartitionEach, s -> {
-            List<String> topics = new ArrayList<>();
-            for (NodeHost node : s.cluster.nodes) {
-                List<String> filled = fill(s, node);
-                // The last topic passes the limit, which alone would leave no room for a whole node's topics.
-                filled.subList(0, 3).forEach(topic -> s.delete(node, topic));
-                List<String> own = filled.subList(3, filled.size());
-                topics.addAll(own);
-                for (int round : IntStream.range(0, rounds).toArray()) {
-                    List<Append> batches = own.stream()
-                            .map(topic -> batchOf.apply(topic, round).attempt(0))
-                            .toList();
-                    assertThat(s.appendAll(node, batches)).allMatch(each -> each.outcome() == Outcome.OK);
-                }
-            }
-            s.world.runFor(3 * SECOND);
-            Incarnation dead = s.partitionOf(topics.get(0)).owner();
-
-            s.cluster.hostOf(dead).crash();
-            s.world.runFor(20 * SECOND);
-
-            judge.accept(() -> assertThat(s.table().partitions())
-                    .noneMatch(partition -> partition.owner().equals(dead)));
-            s.cluster.hostOf(dead).start();
-            s.awaitRest();
         });
     }
 
@@ -268,7 +220,7 @@ class TopicLimitTest {
     }
 
     /** Returns the topics that there was room for. */
-    private static List<String> fill(Scenario s, NodeHost node) {
+    static List<String> fill(Scenario s, NodeHost node) {
         List<String> names = namesOf(s, node, "filler/").limit(400).toList();
         List<Outcome> outcomes = s.manageAll(node, TopicAction.CREATE, names);
         assertThat(outcomes).containsOnly(Outcome.OK, Outcome.TOO_MANY_TOPICS);

@@ -5,6 +5,7 @@ import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.node.Node;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.protocol.Carried;
 import io.cleave.core.protocol.Fed;
@@ -28,12 +29,14 @@ import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A carrier or a feed that waits, with all the memory that it can get, holds up no other on its node. */
 class WaitingFamilyTest {
     private static final int OFFERS = 250;
     private static final int SPANS_PER_OFFER = 2048;
+    private static final int LARGE_OFFER_RECORDS = 30_000;
 
     @Test
     void aCarrierWhoseMemberIsOutOfReachLeavesRoomForAnother() {
@@ -200,6 +203,82 @@ class WaitingFamilyTest {
         });
     }
 
+    @Test
+    void soDoManyFeedsWhoseOwnerIsOutOfReach() {
+        Scenario.idle(s -> {
+            NodeHost near = s.cluster.nodes.get(0);
+            NodeHost far = s.cluster.nodes.get(1);
+            near.batches.recordsInAnOffer = LARGE_OFFER_RECORDS;
+            String healthy = prefixes(s, near, Family::feedName, 1).get(0);
+            PartitionRef quiet = declare(s, healthy, 1);
+            List<String> prefixes = prefixes(s, far, Family::feedName, 63);
+            List<PartitionRef> stuck =
+                    prefixes.stream().map(prefix -> declare(s, prefix, 1)).toList();
+            lose(s, Fed.Offers.class, far);
+            ByteBuffer large = batch(0, LARGE_OFFER_RECORDS);
+            for (String prefix : prefixes) {
+                s.appendAll(near, List.of(append(membersOn(s, near, prefix, 1).get(0), large, LARGE_OFFER_RECORDS)));
+            }
+            s.world.runFor(SECOND);
+
+            s.appendAll(near, List.of(append(membersOn(s, near, healthy, 1).get(0), 0, 1)));
+            s.world.runFor(300 * MS);
+
+            assertThat(endOf(s, quiet)).isEqualTo(1);
+            s.loseNothing();
+            s.world.runFor(10 * SECOND);
+            assertThat(stuck).allMatch(feed -> endOf(s, feed) == LARGE_OFFER_RECORDS);
+        });
+    }
+
+    @Test
+    void aStuckFeedOfVeryManyMembersDoesNotHideAnothersOldRecords() {
+        Scenario.idle(s -> {
+            NodeHost near = s.cluster.nodes.get(0);
+            NodeHost far = s.cluster.nodes.get(1);
+            near.batches.recordsInAnOffer = SPANS_PER_OFFER;
+            String small = prefixes(s, near, Family::feedName, 1).get(0);
+            String large = prefixes(s, far, Family::feedName, 1).get(0);
+            ByteBuffer one = batch(0, 1);
+            Map.of(small, 500, large, 70_000)
+                    .forEach((prefix, count) -> s.appendAll(
+                            near,
+                            membersOn(s, near, prefix, count).stream()
+                                    .map(member -> append(member, one, 1))
+                                    .toList()));
+            lose(s, Fed.Offers.class, far);
+            PartitionRef stuck = declare(s, large, 1);
+            PartitionRef healthy = declare(s, small, 1);
+            s.world.runFor(12 * SECOND);
+
+            assertThat(endOf(s, healthy)).isEqualTo(500);
+            s.loseNothing();
+            s.world.runFor(12 * SECOND);
+            assertThat(endOf(s, stuck)).isEqualTo(70_000);
+        });
+    }
+
+    @Test
+    void aMemberWhoseReadsFailedSlowlyDoesNotSitOutLongWhileNoOtherHasRecords() {
+        Scenario.idle(s -> {
+            PartitionRef feed = declare(s, "family.1", 1);
+            NodeHost owner = s.ownerOf("family.10");
+            FakeLogs logs = s.cluster.fakeLogs();
+            logs.unreadable.add(s.partitionOf("family.10").owner().logId());
+            logs.stalledReads = 1;
+            s.appendAll(owner, List.of(append("family.10", 0, 20)));
+            s.world.runFor(17 * SECOND);
+            owner.callNow(node -> assertThat(((Node) node).feedTrouble()).contains("can't be read"));
+
+            logs.unreadable.clear();
+            logs.stalledReads = 0;
+            s.world.runFor(6 * SECOND);
+
+            assertThat(endOf(s, feed)).isEqualTo(20);
+            owner.callNow(node -> assertThat(((Node) node).feedTrouble()).isEmpty());
+        });
+    }
+
     /** It demands that another feed of the same owner goes on. The offers' members are so many lives of one topic. */
     private static long offersTakenBehindMissingReceipt(IntUnaryOperator firstLifeInOffer) {
         long[] taken = new long[1];
@@ -235,7 +314,7 @@ class WaitingFamilyTest {
     }
 
     private static void offer(Scenario s, PartitionRef feed, List<Fed.Span> spans) {
-        FedRecord.Gatherer batch = new FedRecord.Gatherer();
+        FedRecord.Gatherer batch = new FedRecord.Gatherer(1);
         batch.addGap(CarriedRecord.refOf(0), 0, 1, 0);
         var offer = new Fed.Offer(feed.hash(), feed.life(), 0, 0, spans, 1, 0, batch.build());
         NodeHost owner = s.ownerOf(feed.topic());
@@ -259,6 +338,14 @@ class WaitingFamilyTest {
         return IntStream.range(100, 1000)
                 .mapToObj(number -> CarriedRecord.CARRIER + number)
                 .filter(prefix -> s.ownerOf(topicOf.apply(prefix)).id() == owner.id())
+                .limit(count)
+                .toList();
+    }
+
+    private static List<String> membersOn(Scenario s, NodeHost node, String prefix, int count) {
+        return Stream.iterate(0, number -> number + 1)
+                .map(number -> prefix + number)
+                .filter(name -> s.ownerOf(name).id() == node.id())
                 .limit(count)
                 .toList();
     }

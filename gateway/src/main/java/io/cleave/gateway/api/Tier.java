@@ -64,6 +64,11 @@ public final class Tier {
         return new SingleBroker(self, id, List.of());
     }
 
+    /** Whether some client may have been shown this gateway under that id, here or by another gateway. */
+    public boolean isKnownAs(int id) {
+        return id == SingleBroker.ID || id == SingleBroker.ownIdOf(self);
+    }
+
     /** For Metadata that names topics. An admin client's names none, and it would wait for every broker that is listed. */
     public SingleBroker brokerAmongOthersFor(KafkaRequest request) {
         List<Address> others = listsOthersFor(request)
@@ -72,6 +77,11 @@ public final class Tier {
                         .toList()
                 : List.of();
         return new SingleBroker(self, brokerFor(request).id(), others);
+    }
+
+    /** For a list of all topics, which an admin client asks for too. */
+    public SingleBroker brokerForList(KafkaRequest request) {
+        return request.client().listsTopicsButNeverGroups() ? brokerAmongOthersFor(request) : brokerFor(request);
     }
 
     private void exchange(RetryPolicy policy, Runnable then) {

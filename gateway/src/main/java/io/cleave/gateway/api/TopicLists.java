@@ -87,6 +87,7 @@ public final class TopicLists {
         } else {
             refuse(askers);
         }
+        thread.execute(this::startNext);
     }
 
     private void putOff(Queue<KafkaRequest> askers) {
@@ -102,6 +103,7 @@ public final class TopicLists {
                                 answerInTurn(askers, broker, list);
                             } else {
                                 refuse(askers);
+                                thread.execute(this::startNext);
                             }
                         }),
                         thread);
@@ -125,8 +127,12 @@ public final class TopicLists {
                             .onAnswer(members ->
                                     rewriter.execute(() -> answerWithMembers(asker, broker, list, members, next)))
                             .onFailure(() -> {
-                                askers.add(asker);
-                                putOff(askers);
+                                // Each further lookup would wait for the same owner.
+                                Queue<KafkaRequest> later = new ArrayDeque<>(List.of(asker));
+                                askers.removeIf(
+                                        other -> other.client().dropsTopicsThatAListLacks() && later.add(other));
+                                putOff(later);
+                                next.run();
                             }));
         } else {
             answer(asker, list, next);
@@ -155,8 +161,7 @@ public final class TopicLists {
         }
     }
 
-    private void refuse(Queue<KafkaRequest> askers) {
+    private static void refuse(Queue<KafkaRequest> askers) {
         askers.forEach(asker -> asker.hangUp("no node would list all topics; the nodes' logs say why"));
-        thread.execute(this::startNext);
     }
 }

@@ -164,7 +164,7 @@ public final class GroupRouter {
     public void commit(KafkaRequest request) {
         OffsetCommitRequestData asked = request.parse(new OffsetCommitRequestData());
         if (!asked.memberId().isEmpty()) {
-            startsFor(request).ifPresent(own -> own.heardFrom(senderOf(asked)));
+            startsFor(request).ifPresent(own -> own.commits(senderOf(asked), asked));
         }
         repeats.admit(request, asked).ifPresent(admission -> commit(request, asked, admission));
     }

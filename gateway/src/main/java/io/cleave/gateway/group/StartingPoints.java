@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
@@ -49,11 +50,23 @@ public final class StartingPoints {
         recognise(sender).beginSession();
     }
 
-    /** For a heartbeat or a commit, before it is passed on. */
+    /** For a heartbeat, before it is passed on. */
     void heardFrom(Membership sender) {
         MemberStart start = recognise(sender);
         Beginnings beginnings = start.beginnings();
         start.store(servesSeveralGroups ? beginnings.dueAtOnce() : beginnings.dueInSessionAt(clock.nanos()), () -> {});
+    }
+
+    /** For a member's commit, before it is passed on. */
+    void commits(Membership sender, OffsetCommitRequestData commit) {
+        heardFrom(sender);
+        Beginnings beginnings = startOf(sender.group()).beginnings();
+        if (!beginnings.isEmpty()) {
+            for (var topic : commit.topics()) {
+                topic.partitions()
+                        .forEach(each -> beginnings.committed(new OffsetKey(topic.name(), each.partitionIndex())));
+            }
+        }
     }
 
     /** Before the question is passed on, so that its answer has the points that the last session failed to store. */

@@ -2,7 +2,6 @@ package io.cleave.gateway.produce;
 
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.ProducerTransaction;
-import io.cleave.core.topic.Append;
 import io.cleave.gateway.forward.RetryPolicy;
 import io.cleave.server.kafka.common.Batches;
 import io.cleave.server.kafka.common.Refusal;
@@ -52,7 +51,7 @@ public final class PendingProduce {
 
     final @Nullable ProducerTransaction transaction;
 
-    ProducerKind kind = ProducerKind.OTHER;
+    final ProducerKind kind;
 
     // See PlainOrder.
     BooleanSupplier isStopped = () -> false;
@@ -66,11 +65,13 @@ public final class PendingProduce {
     PendingProduce(
             Object source,
             ProduceRequest asked,
+            ProducerKind kind,
             boolean renumbersTimedOutBatches,
             int bytes,
             long nowNanos,
             Consumer<ProduceResponseData> answer) {
         this.source = source;
+        this.kind = kind;
         this.bytes = bytes;
         this.answer = answer;
         arrivedAtNanos = nowNanos;
@@ -108,16 +109,15 @@ public final class PendingProduce {
      */
     public static PendingProduce of(Object source, KafkaRequest request, long earliestArrivalNanos) {
         ProduceRequest asked = ProduceRequest.parse(request);
-        PendingProduce production = new PendingProduce(
+        return new PendingProduce(
                 source,
                 asked,
+                ProducerKind.of(request),
                 request.client().renumbersTimedOutBatches(),
                 // A very large one has memory of its own, and crowds no other out.
                 request.size() > Limits.MAX_REQUEST_BYTES ? 0 : request.size(),
                 asked.acks() == 0 ? request.arrivedAtNanos() : earliestArrivalNanos,
                 response -> request.onIoThread(() -> send(request, asked.acks(), response)));
-        production.kind = ProducerKind.of(request);
-        return production;
     }
 
     public boolean isTransactional() {
@@ -146,7 +146,7 @@ public final class PendingProduce {
     private PartitionProduceResponse admit(short acks, PartitionRef partition, ByteBuffer records) {
         Batch batch = new Batch(this, partition, records);
         Refusal refusal = Math.abs(acks) > 1 ? ProduceApi.BAD_ACKS : Refusal.of(partition);
-        if (refusal == null && batch.records.remaining() > Append.MAX_BATCH_BYTES) {
+        if (refusal == null && batch.records.remaining() > kind.mostBytesOf(batch.records)) {
             refusal = BatchChecker.TOO_LARGE;
         }
         if (refusal == null) {

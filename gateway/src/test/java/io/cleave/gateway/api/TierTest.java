@@ -25,6 +25,7 @@ import org.apache.kafka.common.message.DescribeClusterResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,6 +69,14 @@ class TierTest {
                 .isNotEqualTo(shownBy(other, software).controllerId());
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"kgo", "librdkafka", "sarama", "kafka-python"})
+    void aGreetingMayNameTheIdThatItsClientWasShown(String software) {
+        assertThat(greet(one, software, shownBy(one, software).controllerId())).isEqualTo(Errors.NONE);
+        assertThat(greet(one, software, SingleBroker.ownIdOf(new Address("other", 9092))))
+                .isEqualTo(Errors.REBOOTSTRAP_REQUIRED);
+    }
+
     @Test
     void withoutSecurityNoClientIsLedToAnAddressThatItWasNotGiven() {
         gateway("re-pointed", AuditLog.ANONYMOUS);
@@ -75,6 +84,26 @@ class TierTest {
         assertThat(shownBy(gateway("own", AuditLog.ANONYMOUS), "kafka-python").brokers())
                 .extracting(MetadataResponseBroker::host)
                 .containsExactly("own");
+    }
+
+    /** An admin client would wait for each of them when it lists groups. */
+    @Test
+    void aListOfAllTopicsNamesOtherGatewaysOnlyToKafkaPythonsProducer() {
+        one.afterRefreshing(() -> {});
+        forwarders.forEach(Forwarder::poll);
+
+        assertThat(listedTo("kafka-python-producer-1")).containsExactly(new Address("other", 9092));
+        assertThat(listedTo("kafka-python-2.0.2")).isEmpty();
+    }
+
+    /** Before release 4.0 it doesn't return to its bootstrap list. */
+    @Test
+    void javasClientIsToldOfAnotherGateway() {
+        one.afterRefreshing(() -> {});
+        forwarders.forEach(Forwarder::poll);
+        var brokers = shownBy(one, "apache-kafka-java").brokers();
+
+        KnownBug.stillShows("tier-strands-spring", () -> assertThat(brokers).hasSize(2));
     }
 
     /** It asks every id that it has ever been shown for its groups, and each gateway gives all. */
@@ -105,6 +134,14 @@ class TierTest {
         assertThat(node.isOpen()).isFalse();
     }
 
+    private List<Address> listedTo(String clientId) {
+        List<Address> others = new ArrayList<>();
+        ClientEnd client = new ClientEnd(
+                request -> others.addAll(one.brokerForList(request).others()));
+        client.send(new MetadataRequestData(), FIRST, clientId);
+        return others;
+    }
+
     private Tier gateway(String host, String token) {
         ClientEnd node = new ClientEnd(token, request -> roll.handle(request, () -> {}));
         Transport transport = Reflection.newProxy(Transport.class, (proxy, method, arguments) -> {
@@ -123,6 +160,20 @@ class TierTest {
         tier.announce();
         forwarder.poll();
         return tier;
+    }
+
+    private static Errors greet(Tier gateway, String software, int id) {
+        short version = 5;
+        ClientEnd client = new ClientEnd(request -> new ApiVersionsApi().answer(request, "c", gateway::isKnownAs));
+        client.send(
+                new ApiVersionsRequestData()
+                        .setClientSoftwareName(software)
+                        .setClusterId("c")
+                        .setNodeId(id),
+                version);
+        return Errors.forCode(client.receive(new ApiVersionsResponseData(), version)
+                .orElseThrow()
+                .errorCode());
     }
 
     private static MetadataResponseData shownBy(Tier gateway, String software) {

@@ -82,7 +82,7 @@ class FetchRouterTest extends TwoOwners {
     @Test
     void anOwnerWhoseLateRecordsFindNoMemoryIsReadBesideABusyTopic() {
         memory.addBytes(Limits.SMALL.responseBytes() / 2);
-        leaveBehind(inLife(1, withRecord(0)));
+        leaveBehindAtOnce(inLife(1, withRecord(0)));
 
         assertThat(servedInRaces(4)).containsExactly(SLOW, QUICK, SLOW, QUICK);
     }
@@ -90,7 +90,7 @@ class FetchRouterTest extends TwoOwners {
     @Test
     void anOwnerThatStallsInItsTurnHoldsUpOnlyOneFetch() {
         memory.addBytes(Limits.SMALL.responseBytes() / 2);
-        leaveBehind(inLife(1, withRecord(0)));
+        leaveBehindAtOnce(inLife(1, withRecord(0)));
 
         fetch(Map.of(QUICK, 1L, SLOW, 0L));
         pass(Duration.ofMillis(310));
@@ -185,7 +185,7 @@ class FetchRouterTest extends TwoOwners {
         answer(0, Map.of(two.get(0), withRecord(0)), new RawTaggedField(Tags.PARTIAL_FETCH, new byte[0]));
         assertThat(polls.isCheck(0)).isTrue();
         answer(0, Map.of(), new RawTaggedField(Tags.PARTIAL_FETCH, new byte[0]));
-        pass(Duration.ofMillis(310));
+        waitOutTheSilence();
 
         assertThat(answerAbout(two.get(1)).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
     }
@@ -222,7 +222,7 @@ class FetchRouterTest extends TwoOwners {
     void librdkafkaIsGivenAQuietPartitionsEndEverySecondAndNothingInBetween() {
         reader.send(new ApiVersionsRequestData().setClientSoftwareName("librdkafka"), (short) 3);
         reader.receive(new ApiVersionsResponseData(), (short) 3);
-        leaveBehind(atEnd(0));
+        leaveBehindAtOnce(atEnd(0));
         raceWithQuietOwner(1);
         assertThat(answerAbout(SLOW).highWatermark()).isZero();
 
@@ -245,6 +245,21 @@ class FetchRouterTest extends TwoOwners {
 
         assertThat(answerAbout(SLOW).highWatermark()).isZero();
         assertThat(raceWithQuietOwner(2)).as("asked").isFalse();
+    }
+
+    @Test
+    void aReaderWithASessionWaitsForNoOwnerThatHasNoNews() {
+        sessionEpoch = 0;
+        keepsSession = true;
+        fetch(Map.of(QUICK, 0L, SLOW, 0L));
+        answer(1, Map.of(SLOW, atEnd(0)));
+        answer(0, Map.of(QUICK, withRecord(0)));
+        assertThat(response()).isPresent();
+
+        fetch(Map.of(QUICK, 1L));
+        answer(0, Map.of(QUICK, withRecord(1)));
+
+        assertThat(answerAbout(QUICK).records().sizeInBytes()).isPositive();
     }
 
     @Test

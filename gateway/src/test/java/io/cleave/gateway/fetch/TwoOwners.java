@@ -72,15 +72,29 @@ abstract class TwoOwners implements Clock {
         return withError(Errors.NONE).setHighWatermark(end);
     }
 
-    /** The slow owner answers after the quick one has ended the fetch. */
+    /** The slow owner answers after the fetch has waited for it in vain. */
     void leaveBehind(PartitionData late) {
+        leaveBehind(late, this::waitOutTheSilence);
+    }
+
+    /** The slow owner answers after the quick one has ended the fetch. */
+    void leaveBehindAtOnce(PartitionData late) {
+        leaveBehind(late, () -> {});
+    }
+
+    private void leaveBehind(PartitionData late, Runnable meanwhile) {
         fetch(Map.of(QUICK, 0L, SLOW, 0L));
         answer(0, Map.of(QUICK, withRecord(0)));
-        if (response().isEmpty()) {
-            pass(Duration.ofMillis(310));
-            assertThat(response()).isPresent();
-        }
+        meanwhile.run();
+        assertThat(response()).isPresent();
         answer(1, Map.of(SLOW, late));
+    }
+
+    /** A reader that needs every partition in its response waits 300 ms for a silent owner. */
+    void waitOutTheSilence() {
+        pass(Duration.ofMillis(299));
+        assertThat(response()).isEmpty();
+        pass(Duration.ofMillis(1));
     }
 
     /** Both owners always have records, and the quick one answers first if it is asked. Returns whose records were served. */

@@ -83,7 +83,9 @@ class WideFetchTest implements Clock {
                     .allMatch(partition -> Errors.forCode(partition.errorCode())
                             == (followed.contains(partition.partitionIndex())
                                     ? Errors.NONE
-                                    : Errors.UNKNOWN_LEADER_EPOCH));
+                                    : Errors.UNKNOWN_LEADER_EPOCH))
+                    .allMatch(partition ->
+                            partition.highWatermark() == (followed.contains(partition.partitionIndex()) ? 0 : -1));
         }
 
         assertThat(asked).hasSize(100);

@@ -256,6 +256,32 @@ class StartingPointsTest {
         assertThat(endsKept).containsExactly("cleave:ends 100 100 0");
     }
 
+    /** A node of af9bb1b takes them for a commit of -1, which would replace the member's. */
+    @Test
+    void endsThatWereRefusedAreNotSentBehindTheMembersCommit() {
+        begin(-1);
+        askForBothEnds(0);
+        answerCommits(Errors.COORDINATOR_NOT_AVAILABLE);
+        var topic = new OffsetCommitRequestTopic()
+                .setName("t")
+                .setPartitions(List.of(new OffsetCommitRequestPartition().setCommittedOffset(5)));
+        handler = GroupRequests.routedBy(new GroupRouter(forwarder, memory, new Address("here", 1)).noting(points));
+        client.send(
+                new OffsetCommitRequestData().setGroupId("g").setMemberId("m").setTopics(List.of(topic)),
+                COMMIT_VERSION);
+        forwarder.poll();
+        unanswered.remove().answered(answerToCommit(Errors.COORDINATOR_NOT_AVAILABLE));
+        forwarder.poll();
+        client.runTasks();
+        answerCommits(Errors.NONE);
+        assertThat(stored).containsExactly(5L);
+        endsKept.clear();
+
+        heartbeat();
+
+        assertThat(endsKept).isEmpty();
+    }
+
     @Test
     void kafkajsLeaveOverANewConnectionIsPassedOnAsOneAfterAFault() {
         handler = new GroupRouter(forwarder, memory, new Address("here", 1))::leave;
@@ -321,13 +347,15 @@ class StartingPointsTest {
     }
 
     private void answerCommits(Errors error) {
+        for (forwarder.poll(); !unanswered.isEmpty(); forwarder.poll()) {
+            unanswered.remove().answered(answerToCommit(error));
+        }
+    }
+
+    private static RawMessage answerToCommit(Errors error) {
         var topic = new OffsetCommitResponseTopic()
                 .setPartitions(List.of(new OffsetCommitResponsePartition().setErrorCode(error.code())));
-        for (forwarder.poll(); !unanswered.isEmpty(); forwarder.poll()) {
-            unanswered
-                    .remove()
-                    .answered(RawMessage.of(new OffsetCommitResponseData().setTopics(List.of(topic)), COMMIT_VERSION));
-        }
+        return RawMessage.of(new OffsetCommitResponseData().setTopics(List.of(topic)), COMMIT_VERSION);
     }
 
     private boolean note(RawMessage sent) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.server.kafka.produce.ProduceApi;
 import io.cleave.server.kafka.produce.ProduceRequest;
+import io.cleave.server.kafka.produce.ProducerKind;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -471,8 +472,8 @@ class AppendRouterTest {
                         .setName(topic)
                         .setPartitionData(List.of(new PartitionProduceData().setRecords(records)));
                 ProduceRequest request = new ProduceRequest((short) -1, 30_000, List.of(data), null, null);
-                router.add(
-                        new PendingProduce(this, request, false, REQUEST_BYTES, owners.nanos - ageNanos, response -> {
+                router.add(new PendingProduce(
+                        this, request, ProducerKind.OTHER, false, REQUEST_BYTES, owners.nanos - ageNanos, response -> {
                             PartitionProduceResponse answer = response.responses()
                                     .iterator()
                                     .next()

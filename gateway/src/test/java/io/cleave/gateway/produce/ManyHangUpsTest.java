@@ -3,6 +3,7 @@ package io.cleave.gateway.produce;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.server.kafka.produce.ProduceRequest;
+import io.cleave.server.kafka.produce.ProducerKind;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -43,7 +44,7 @@ class ManyHangUpsTest {
                         .mapToObj(index -> new PartitionProduceData().setIndex(index))
                         .toList());
         ProduceRequest request = new ProduceRequest((short) -1, 30_000, List.of(topic), null, null);
-        router.add(new PendingProduce(wide, request, false, 1, owners.nanos, response -> {}));
+        router.add(new PendingProduce(wide, request, ProducerKind.OTHER, false, 1, owners.nanos, response -> {}));
         wide.looks = 0;
 
         IntStream.range(0, 500).forEach(i -> router.disconnected(new Object()));

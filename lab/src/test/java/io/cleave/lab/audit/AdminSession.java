@@ -55,12 +55,17 @@ final class AdminSession {
     <T> T change(Function<Admin, Future<T>> request) throws ExecutionException, InterruptedException {
         while (true) {
             try {
-                return request.apply(changer).get();
+                return attempt(request);
             } catch (ExecutionException e) {
                 restOrThrow(e);
                 unanswered++;
             }
         }
+    }
+
+    /** Makes it once, whatever comes of that. */
+    <T> T attempt(Function<Admin, Future<T>> request) throws ExecutionException, InterruptedException {
+        return request.apply(changer).get();
     }
 
     long startOf(TopicPartition partition) throws ExecutionException, InterruptedException {

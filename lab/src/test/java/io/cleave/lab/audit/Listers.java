@@ -22,7 +22,7 @@ import org.apache.kafka.clients.admin.Admin;
 final class Listers {
     /** Every name that the audit uses. */
     private static final Pattern KNOWN = Pattern.compile(
-            "(hot|warm|cold|bulky|mortal|advice|raced-\\d+|deleter\\d|admin\\d|parted\\d|edited\\d|brief|tenant)-\\d+|crowd.*");
+            "(hot|warm|cold|bulky|mortal|advice|raced-\\d+|deleter\\d|admin\\d|parted\\d|edited\\d|single\\d|brief|tenant)-\\d+|crowd.*");
 
     private static final int REST_MS = 700;
 

@@ -89,9 +89,9 @@ final class PartitionedTopics {
         writeToEach(GROWN, created.partitions().size());
         commitToEach();
 
-        change(
+        evidence.refusals.outlast(() -> change(
                 UnknownTopicOrPartitionException.class,
-                admin -> admin.deleteTopics(List.of(topic)).all());
+                admin -> admin.deleteTopics(List.of(topic)).all()));
         checkDeleted(created.topicId());
     }
 

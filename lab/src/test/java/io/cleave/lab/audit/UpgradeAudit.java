@@ -99,6 +99,9 @@ public final class UpgradeAudit {
         awaitASplit(steps, cluster);
         steps.rollTo(Build.THIS);
         steps.expectLevel(level);
+        if (level == FormatLevel.FIRST && evidence.refusals.checked() == 0) {
+            evidence.complain("no refused change was looked for");
+        }
         if (level < FormatLevel.newest()) {
             steps.raiseLevel();
             steps.refuseTheOldBuild();
@@ -137,6 +140,7 @@ public final class UpgradeAudit {
         groups.startNewcomers(makers, ways);
         new Listers(evidence).start(makers, cluster, own, ways);
         PartitionedTopics.start(makers, ways, own, evidence);
+        SingleChanges.start(makers, ways, cluster, evidence);
         TopicEditor.start(makers, stock, behindGateway, cluster, evidence, false, seed);
     }
 

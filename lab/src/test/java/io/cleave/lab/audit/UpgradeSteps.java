@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** What the operator of an {@link UpgradeAudit} does. A step that doesn't come to its end throws. */
@@ -24,6 +25,11 @@ final class UpgradeSteps {
     private static final Duration TIMEOUT = Duration.ofSeconds(120);
 
     private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
+
+    /** These are patterns for clients' names. */
+    private static final String REFUSED_CLIENTS = "(deleter|parted|edited)\\d";
+
+    private static final String NOBODY = "";
 
     private final LocalCluster cluster;
     private final Path keys;
@@ -43,15 +49,20 @@ final class UpgradeSteps {
         random = new Random(seed);
     }
 
-    /** A mix with the first level's build refuses deletions and edits, so their clients must be served before it and after. */
-    void rollTo(Build build) throws InterruptedException {
-        boolean refusesSome = cluster.admin().format().level() == FormatLevel.FIRST;
-        clients.holdDuring(refusesSome ? "(deleter|admin|parted|edited)\\d" : "", () -> restartInTurn(build));
+    /** A mix with the first level's build refuses deletions and edits, so their clients keep asking, and needn't be served until it ends. */
+    void rollTo(Build build) {
+        if (cluster.admin().format().level() == FormatLevel.FIRST) {
+            int before = evidence.refusals.checked();
+            evidence.refusals.expectDuring(() -> restartInTurn(build, REFUSED_CLIENTS));
+            evidence.tell("%d refused changes were looked for".formatted(evidence.refusals.checked() - before));
+        } else {
+            restartInTurn(build, NOBODY);
+        }
         awaitEveryClient();
     }
 
     /** One process at a time, in any order. Some are killed, so that the builds also replay each other's logs. */
-    private void restartInTurn(Build build) {
+    private void restartInTurn(Build build, String excused) {
         List<Runnable> restarts = new ArrayList<>();
         List<ServerProcess> processes = new ArrayList<>(cluster.processes());
         Collections.shuffle(processes, random);
@@ -69,7 +80,7 @@ final class UpgradeSteps {
         for (Runnable restart : restarts) {
             restart.run();
             awaitHealthy();
-            awaitEveryClient();
+            awaitEveryClientBut(excused);
         }
     }
 
@@ -163,14 +174,19 @@ final class UpgradeSteps {
         await("the cluster is healthy", () -> admin.status().healthy());
     }
 
-    /** Clients repeat what is refused, so otherwise a mix of builds that can't serve some request would go unnoticed. */
     private void awaitEveryClient() {
+        awaitEveryClientBut(NOBODY);
+    }
+
+    /** Clients repeat what is refused, so otherwise a mix of builds that can't serve some request would go unnoticed. */
+    private void awaitEveryClientBut(String excused) {
         long since = System.nanoTime();
+        Supplier<List<String>> unserved = () -> clients.withoutProgressSince(since).stream()
+                .filter(name -> !name.matches(excused))
+                .toList();
         if (!Threads.await(
-                PROGRESS_TIMEOUT,
-                Duration.ofMillis(100),
-                () -> clients.withoutProgressSince(since).isEmpty())) {
-            evidence.complain("not served: " + clients.withoutProgressSince(since));
+                PROGRESS_TIMEOUT, Duration.ofMillis(100), () -> unserved.get().isEmpty())) {
+            evidence.complain("not served: " + unserved.get());
         }
     }
 

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -23,8 +22,6 @@ final class Workers {
     private final Evidence evidence;
     private final List<Thread> threads = new CopyOnWriteArrayList<>();
     private final Map<String, Long> lastStepBeganAt = new ConcurrentHashMap<>();
-    private final Map<String, Semaphore> turns = new ConcurrentHashMap<>();
-    private volatile List<String> held = List.of();
     private final AtomicBoolean finishing = new AtomicBoolean();
 
     Workers(Evidence evidence) {
@@ -41,13 +38,7 @@ final class Workers {
             try {
                 while (!finishing.get()) {
                     long began = System.nanoTime();
-                    Semaphore turn = turnOf(name);
-                    turn.acquire();
-                    try {
-                        step.run();
-                    } finally {
-                        turn.release();
-                    }
+                    step.run();
                     lastStepBeganAt.put(name, began);
                     rest(restMs);
                 }
@@ -62,29 +53,10 @@ final class Workers {
     /** Those who have completed no step that they began after this time. */
     List<String> withoutProgressSince(long nanos) {
         return lastStepBeganAt.entrySet().stream()
-                .filter(each -> each.getValue() - nanos < 0 && !held.contains(each.getKey()))
+                .filter(each -> each.getValue() - nanos < 0)
                 .map(Map.Entry::getKey)
                 .sorted()
                 .toList();
-    }
-
-    /** Those whose names match end their present step, and rest until the action is over. */
-    void holdDuring(String names, Runnable action) throws InterruptedException {
-        held = lastStepBeganAt.keySet().stream()
-                .filter(name -> name.matches(names))
-                .toList();
-        for (String name : held) {
-            if (!turnOf(name).tryAcquire(TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
-                throw new IllegalStateException(name + " is stuck");
-            }
-        }
-        action.run();
-        held.forEach(name -> turnOf(name).release());
-        held = List.of();
-    }
-
-    private Semaphore turnOf(String name) {
-        return turns.computeIfAbsent(name, absent -> new Semaphore(1, true));
     }
 
     boolean isFinishing() {

@@ -58,6 +58,7 @@ class BookKeeperIT {
             assertThat(metricsOf(cluster.node(0))).containsPattern("cleave_bookkeeper_connected.* 1");
             assertThatThrownBy(() -> cluster.admin().setRetention(new RetentionOrder(null, 1L << 30, true, false)))
                     .hasMessageContaining("log.engine=bookkeeper");
+            aBackupThatLacksBookKeepersMetadataIsRefused(cluster.node(0), folder.resolve("table.backup"));
 
             try (Prometheus prometheus = new Prometheus(folder, cluster)) {
                 tooFewBookiesHoldAppendsUp(cluster, client, prometheus);
@@ -67,6 +68,18 @@ class BookKeeperIT {
             assertThat(client.append("orders", new byte[100]).get(2, TimeUnit.MINUTES))
                     .isEqualTo(2);
         }
+    }
+
+    private static void aBackupThatLacksBookKeepersMetadataIsRefused(ServerProcess node, Path file) throws Exception {
+        String config = "--config=" + node.folder().configFile();
+
+        assertThat(Invocation.of("table", "backup", file.toString(), config).output())
+                .contains("no backup was taken", "--store-stays");
+        assertThat(file).doesNotExist();
+        assertThat(Invocation.of("table", "forget-backup", config).succeeded().output())
+                .contains("knows of no backup");
+        Invocation.of("table", "backup", file.toString(), config, "--store-stays")
+                .succeeded();
     }
 
     private static void tooFewBookiesHoldAppendsUp(LocalCluster cluster, CleaveClient client, Prometheus prometheus)

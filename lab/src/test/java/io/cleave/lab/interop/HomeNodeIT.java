@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -86,7 +87,9 @@ class HomeNodeIT {
             writeFirstRecord(producer);
             assertThat(sendWidely()).isSubsetOf(Library.KAFKA_PYTHON);
 
-            assertThat(stored(stock).stream().sorted())
+            List<ConsumerRecord<String, String>> stored = stored(stock);
+            assertEachSendIsInOrder(stored);
+            assertThat(stored.stream().map(ConsumerRecord::value).sorted())
                     .containsExactlyElementsOf(confirmed.stream().sorted().toList());
             for (Copier copier : copiers) {
                 awaitCommits(admin, copier);
@@ -104,7 +107,7 @@ class HomeNodeIT {
             }
 
             await().atMost(TIMEOUT).until(() -> sendWidely().isEmpty());
-            assertThat(stored(stock)).containsAll(confirmed);
+            assertThat(stored(stock)).map(ConsumerRecord::value).containsAll(confirmed);
             for (Copier copier : copiers) {
                 awaitCommits(admin, copier);
                 assertThat(copier.read()).as("%s", copier).hasSameElementsAs(firstRecords);
@@ -177,7 +180,19 @@ class HomeNodeIT {
                 OffsetAndMetadata::offset);
     }
 
-    private static List<String> stored(Stock stock) {
+    private static void assertEachSendIsInOrder(List<ConsumerRecord<String, String>> stored) {
+        Map<String, List<Integer>> places = new HashMap<>();
+        for (var record : stored) {
+            List<String> sendAndPlace = Splitter.on('-').splitToList(record.value());
+            places.computeIfAbsent(
+                            "send " + sendAndPlace.get(0) + " in partition " + record.partition(),
+                            absent -> new ArrayList<>())
+                    .add(Integer.parseInt(sendAndPlace.get(1)));
+        }
+        places.forEach((part, order) -> assertThat(order).as(part).isSorted());
+    }
+
+    private static List<ConsumerRecord<String, String>> stored(Stock stock) {
         var partitions = IntStream.range(0, PARTITIONS)
                 .mapToObj(i -> new TopicPartition(WIDE, i))
                 .toList();
@@ -187,11 +202,11 @@ class HomeNodeIT {
             long total = consumer.endOffsets(partitions).values().stream()
                     .mapToLong(Long::longValue)
                     .sum();
-            List<String> values = new ArrayList<>();
-            while (values.size() < total) {
-                consumer.poll(Duration.ofMillis(100)).forEach(record -> values.add(record.value()));
+            List<ConsumerRecord<String, String>> records = new ArrayList<>();
+            while (records.size() < total) {
+                consumer.poll(Duration.ofMillis(100)).forEach(records::add);
             }
-            return values;
+            return records;
         }
     }
 }

@@ -13,6 +13,8 @@ import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -21,6 +23,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +48,22 @@ final class Site implements AutoCloseable {
         admin.createTopics(List.of(new NewTopic(topic, Optional.of(PARTITIONS), Optional.empty()).configs(settings)))
                 .all()
                 .get();
+    }
+
+    void set(String topic, String setting, String value) throws InterruptedException, ExecutionException {
+        var edit = new AlterConfigOp(new ConfigEntry(setting, value), AlterConfigOp.OpType.SET);
+        admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(edit)))
+                .all()
+                .get();
+    }
+
+    /** To partition 0, with zstd. It may be larger than a batch. */
+    void sendCompressed(String topic, String value) throws InterruptedException, ExecutionException {
+        Map<String, Object> settings =
+                Map.of("bootstrap.servers", servers, "compression.type", "zstd", "max.request.size", 16 << 20);
+        try (var squeezer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+            squeezer.send(new ProducerRecord<>(topic, 0, "key", value)).get();
+        }
     }
 
     void send(String topic, @Nullable String key, @Nullable String value) {

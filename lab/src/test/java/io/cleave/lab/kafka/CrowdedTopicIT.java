@@ -74,6 +74,23 @@ class CrowdedTopicIT {
     }
 
     @Test
+    void aForgottenProducersNextRecordsGetInThoughTheyAreOld() throws Exception {
+        node.raiseFormatLevel();
+        try (var forgotten = producer();
+                var newcomer = producer()) {
+            forgotten.send(new ProducerRecord<>(TOPIC, "before")).get();
+            fill();
+            node.skip(SILENCE);
+            newcomer.send(new ProducerRecord<>(TOPIC, "new")).get();
+
+            forgotten.send(new ProducerRecord<>(TOPIC, 0, 1L, "key", "old")).get();
+            forgotten.send(new ProducerRecord<>(TOPIC, 0, 2L, "key", "next")).get();
+
+            assertThat(stored()).containsExactly("before", "new", "old", "next");
+        }
+    }
+
+    @Test
     void inKcatANewcomerAndAForgottenProducerWaitForRoom() throws Exception {
         Map<String, List<String>> written = Map.of("forgotten", new ArrayList<>(), "newcomer", new ArrayList<>());
         Process forgotten = kcat("forgotten");

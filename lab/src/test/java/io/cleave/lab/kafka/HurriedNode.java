@@ -13,6 +13,7 @@ import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TopicId;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Leader;
 import io.cleave.core.table.Member;
@@ -68,6 +69,7 @@ final class HurriedNode implements Clock, ConnectionHandler, AutoCloseable {
     private final MemoryLogs logs = new MemoryLogs();
     private final KafkaPort port =
             new KafkaPort(Limits.SMALL, MemoryPools.of(Limits.SMALL), Optional.empty(), () -> this);
+    private final Table founded;
     private final Node node;
     private final ProduceApi produce;
     private final Duration behind;
@@ -80,6 +82,7 @@ final class HurriedNode implements Clock, ConnectionHandler, AutoCloseable {
         address = new Address(host.address(), host.kafkaPort());
         NodeInfo info = new NodeInfo(0, "", address, address, address);
         Table table = ownedBy(info);
+        founded = table;
         node = new Node(
                 info,
                 NodeSettings.of(Duration.ZERO, Duration.ofHours(1)).withMemory(memory),
@@ -97,6 +100,12 @@ final class HurriedNode implements Clock, ConnectionHandler, AutoCloseable {
         thread.execute(() -> node.tableChanged(table));
         var unused = thread.scheduleWithFixedDelay(node::tick, 0, 1, TimeUnit.MILLISECONDS);
         port.listen(address);
+    }
+
+    /** It starts at the first. */
+    void raiseFormatLevel() {
+        List<Change> raising = List.of(new Change.RaiseFormatLevel(FormatLevel.newest()));
+        thread.execute(() -> node.tableChanged(founded.apply(new Commit(3, 3, 1, 2, 0, "", "", raising))));
     }
 
     void skip(Duration time) {

@@ -131,17 +131,25 @@ class LateDeletionIT {
     /** kafka-python asks for the controller over the connection on which it was refused. */
     @Test
     void aNodeThatIsNotTheControllerKeepsTheConnectionOpen() throws Exception {
-        int other = (awaitController() + 1) % 4;
-        await().atMost(Stock.TIMEOUT)
-                .until(() ->
-                        ((MetadataResponseData) Calls.ask(addressOf(other), new MetadataRequestData())).controllerId()
-                                != other);
+        int other = awaitAnotherNode();
         try (RawClient raw = Calls.connect(addressOf(other))) {
             assertThat(delete(raw, "elsewhere")).isEqualTo(Errors.NOT_CONTROLLER);
 
             assertThat(raw.call(new MetadataRequestData(), new MetadataResponseData())
                             .controllerId())
                     .isNotEqualTo(other);
+        }
+    }
+
+    /** librdkafka looks for the controller only when it has lost a connection, however often it is refused. */
+    @Test
+    void butClosesThatOfLibrdkafkaAfterTheRefusal() throws Exception {
+        try (RawClient raw = new RawClient(addressOf(awaitAnotherNode()))) {
+            Calls.call(raw, new ApiVersionsRequestData().setClientSoftwareName("librdkafka"));
+
+            assertThat(delete(raw, "elsewhere-too")).isEqualTo(Errors.NOT_CONTROLLER);
+
+            assertThat(raw.isClosedByNode()).isTrue();
         }
     }
 
@@ -277,6 +285,16 @@ class LateDeletionIT {
             }
         });
         return node;
+    }
+
+    /** One that knows that it isn't the controller. */
+    private static int awaitAnotherNode() {
+        int other = (awaitController() + 1) % 4;
+        await().atMost(Stock.TIMEOUT)
+                .until(() ->
+                        ((MetadataResponseData) Calls.ask(addressOf(other), new MetadataRequestData())).controllerId()
+                                != other);
+        return other;
     }
 
     private static RawClient toController() throws IOException {

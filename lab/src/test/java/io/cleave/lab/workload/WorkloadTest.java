@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -19,6 +20,15 @@ class WorkloadTest {
             assertThat(files.filter(file -> file.toString().endsWith(".yaml")).map(Workload::read))
                     .hasSizeGreaterThan(7);
         }
+    }
+
+    @Test
+    void aByteOrderMarkAndCarriageReturnsChangeNothing(@TempDir Path folder) throws IOException {
+        String clean = "name: saved\nseed: 7\n";
+
+        Path file = Files.writeString(folder.resolve("saved.yaml"), "\uFEFF" + clean.replace("\n", "\r\n"));
+
+        assertThat(Workload.read(file)).isEqualTo(Workload.parse(clean));
     }
 
     @Test

@@ -17,6 +17,11 @@ public interface Authenticator {
         return authenticate(secret);
     }
 
+    /** If not, a login is ended before it asks for the token. kafkajs takes any failure after that for a wrong password. */
+    default boolean canJudge() {
+        return true;
+    }
+
     /** As {@link Revocations#in} gives them. Anybody may know them, since they open nothing. */
     default List<String> revokedDigests() {
         return List.of();

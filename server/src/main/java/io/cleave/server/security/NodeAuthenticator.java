@@ -67,6 +67,12 @@ public final class NodeAuthenticator implements Authenticator, AutoCloseable {
         return verdict;
     }
 
+    /** Without a table, even a token in the file may have been revoked. */
+    @Override
+    public boolean canJudge() {
+        return directory.tables().get().version() > 0;
+    }
+
     @Override
     public List<String> revokedDigests() {
         return Revocations.in(directory.tables().get());
@@ -105,8 +111,7 @@ public final class NodeAuthenticator implements Authenticator, AutoCloseable {
         if (verdict.isDone()) {
             return;
         }
-        // Without a table, even a token in the file may have been revoked.
-        boolean hasTable = directory.tables().get().version() > 0;
+        boolean hasTable = canJudge();
         Optional<Token> token = hasTable ? directory.find(secret) : Optional.empty();
         if (token.isPresent()) {
             verdict.complete(token.filter(found -> found.right() == Right.CLIENT)

@@ -31,16 +31,15 @@ public record Backup(long takenAtMs, boolean running, Snapshot table, List<Znode
     public record Znode(String path, byte[] data) {}
 
     public static Backup take(StoreSession session) {
-        return take(session, false, new FirstMark(session), () -> {});
+        return take(session, false, new FirstMark(session));
     }
 
     /**
      * Reads until the table and the store's record are the same before and after, so that the chains go with them.
      *
      * @param evenIfBarred whether an operator wants this very copy, although the cluster doesn't use it
-     * @param checkMayBeComplete throws if a stopped cluster mustn't be backed up. The store hasn't been marked by then
      */
-    public static Backup take(StoreSession session, boolean evenIfBarred, FirstMark mark, Runnable checkMayBeComplete) {
+    public static Backup take(StoreSession session, boolean evenIfBarred, FirstMark mark) {
         Layout layout = new Layout(session.root());
         TableReader reader = new TableReader(session);
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
@@ -52,9 +51,6 @@ public record Backup(long takenAtMs, boolean running, Snapshot table, List<Znode
             }
             boolean running = session.call(client -> client.exists(layout.lease(), false)) != null
                     || !RunningProcesses.of(table.snapshot(), session.keys()).isEmpty();
-            if (!running) {
-                checkMayBeComplete.run();
-            }
             if (!mark.place(table)) {
                 continue;
             }

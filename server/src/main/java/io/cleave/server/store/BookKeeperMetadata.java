@@ -36,13 +36,14 @@ public final class BookKeeperMetadata {
                 : Optional.empty();
     }
 
-    /** Throws if giving this store up would lose the metadata. It goes by the contents, since a store has many names. */
+    /** Throws if a backup would be of no use without this store. It goes by the contents, since a store has many names. */
     public void checkOutlives(StoreSession store) {
         if (read(store, "LAYOUT").isPresent()) {
             throw new StoreException(
                     ("no backup was taken: this store also holds BookKeeper's metadata, under %s, which no"
-                                    + " backup saves. Emptying the store or switching it off would lose every record. If it will keep"
-                                    + " its data and go on serving BookKeeper, wherever the table goes, add --store-stays")
+                                    + " backup saves. Losing, emptying or switching off the store would lose every record, backup or not. If it will keep"
+                                    + " its data and go on serving BookKeeper, wherever the table goes, add --store-stays. To be able"
+                                    + " to restore a lost store, give BookKeeper a ZooKeeper of its own")
                             .formatted(path));
         }
     }

@@ -1,5 +1,6 @@
 package io.cleave.server.store;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.ring.Address;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
@@ -15,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -46,6 +48,7 @@ public class StoreSession implements AutoCloseable {
     private final int timeoutMs;
     private final int clusterSize;
     private final UnansweredCalls unanswered = new UnansweredCalls(this::leaveIfSilent);
+    private final AtomicBoolean isProbing = new AtomicBoolean();
     private final Optional<Keys> keys;
     private final ZKClientConfig settings;
     private final Supplier<String> clusterId;
@@ -342,6 +345,19 @@ public class StoreSession implements AutoCloseable {
     public <T> CompletableFuture<T> awaiting(CompletableFuture<T> answer) {
         unanswered.began();
         return answer.whenComplete((value, failure) -> unanswered.ended());
+    }
+
+    /** Leaves the present member if its machine doesn't answer, though no call is waiting. It doesn't block. */
+    public void suspectMember() {
+        if (isProbing.compareAndSet(false, true)) {
+            PortProbe.THREADS.execute(Bugs.guarded(() -> {
+                try {
+                    leaveIfSilent();
+                } finally {
+                    isProbing.set(false);
+                }
+            }));
+        }
     }
 
     /** The client would stay for two thirds of the session's timeout. The session goes on at another member. */

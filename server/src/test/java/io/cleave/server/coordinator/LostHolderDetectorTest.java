@@ -9,6 +9,7 @@ import io.cleave.core.table.Leader;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.Members;
 import io.cleave.server.peer.MachineProbes;
+import io.cleave.server.peer.SilentZoneWatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,11 +49,31 @@ class LostHolderDetectorTest {
         assertThat(lostFences).isEmpty();
     }
 
+    @Test
+    void aSilentHolderMakesAProcessLookAtItsStoreMemberIfAZoneCanBeSpared() {
+        List<String> suspecting = new ArrayList<>();
+        new SilentZoneWatch(probesWithSilent(9), () -> ledIn("a", "b", "c"), () -> suspecting.add("three zones"))
+                .look();
+        new SilentZoneWatch(probesWithSilent(9), () -> ledIn("a", "b", "b"), () -> suspecting.add("two zones")).look();
+
+        assertThat(suspecting).containsExactly("three zones");
+    }
+
     private LostHolderDetector watchWithSilent(Integer... ports) {
-        Table nodes = Members.inZones("a", "b", "c", "a", "b", "c").table();
+        Table table = ledIn("a", "b", "c", "a", "b", "c");
+        LostHolderDetector detector = new LostHolderDetector(probesWithSilent(ports), () -> table, lostFences::add);
+        detector.watch();
+        return detector;
+    }
+
+    private static Table ledIn(String... zones) {
+        Table nodes = Members.inZones(zones).table();
         List<Change> lead = List.of(new Change.Lead(new Leader(1, "", HOLDER, HOLDER)));
-        Table table = nodes.apply(new Commit(nodes.version() + 1, nodes.ringVersion(), 1, 0, 0, "", "", lead));
-        MachineProbes probes = new MachineProbes() {
+        return nodes.apply(new Commit(nodes.version() + 1, nodes.ringVersion(), 1, 0, 0, "", "", lead));
+    }
+
+    private MachineProbes probesWithSilent(Integer... ports) {
+        return new MachineProbes() {
             @Override
             public Address self() {
                 return new Address("candidate", 9);
@@ -75,8 +96,5 @@ class LostHolderDetectorTest {
                 return CompletableFuture.completedFuture(!Set.of(ports).contains(peer.port()));
             }
         };
-        LostHolderDetector detector = new LostHolderDetector(probes, () -> table, lostFences::add);
-        detector.watch();
-        return detector;
     }
 }

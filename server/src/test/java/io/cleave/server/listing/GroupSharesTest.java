@@ -194,6 +194,19 @@ class GroupSharesTest implements Clock {
         KnownBug.stillShows("twin-shortens-group-list", () -> assertThat(listed).isEqualTo(GROUPS.size()));
     }
 
+    /** The others can't tell it from a client that doesn't know of the lister. */
+    @Test
+    void aClientThatAsksTheReturnedListerLastGetsNoGroupTwice() {
+        evict(0, 1);
+        bringBack(0);
+
+        List<String> listed = joined(share(1), share(2), share(0));
+
+        assertThat(Set.copyOf(listed)).hasSameSizeAs(GROUPS);
+        KnownBug.stillShows(
+                "twin-shortens-group-list", () -> assertThat(listed.size()).isEqualTo(GROUPS.size()));
+    }
+
     @Test
     void aClientThatKnowsOfTheListersReturnGetsNoGroupTwice() {
         evict(0, 1);

@@ -6,13 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.SoundEntries;
 import io.cleave.server.log.builtin.BookieLogs;
+import io.cleave.server.log.builtin.wire.Bookies;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.retention.CopyReport;
+import io.cleave.server.log.time.SystemScheduler;
+import io.cleave.server.loss.NoLosses;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -114,6 +118,95 @@ class GivenUpDisksTest {
     }
 
     @Test
+    void aNodeThatIsDownIsWaitedForSinceItMayHaveASurplusCopy(@TempDir Path folder) throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = leaveOnlyASurplusCopy(cluster);
+            cluster.stop(3);
+            cluster.members.evict(3);
+
+            assertThatThrownBy(() -> cluster.newLogs().readEntry(log.id, 1).join())
+                    .hasCauseInstanceOf(IOException.class)
+                    .hasMessageContaining("waiting for nodes [3]");
+            assertThat(cluster.copyProblems(log)).anyMatch(problem -> problem.contains("nodes [3] are down"));
+
+            cluster.start(3);
+            log.checkReadable(cluster.newLogs(), ENTRIES);
+        }
+    }
+
+    @Test
+    void aDrainedNodeThatIsOffIsWaitedForUntilItOrAnEmptyOneAnswers(@TempDir Path folder) throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = leaveOnlyASurplusCopy(cluster);
+            cluster.stop(3);
+            cluster.members.retire(3);
+
+            assertThatThrownBy(() -> cluster.newLogs().readEntry(log.id, 1).join())
+                    .hasMessageContaining("waiting for nodes [3]");
+            assertThat(cluster.copyProblems(log)).anyMatch(problem -> problem.contains("nodes [3] are down"));
+
+            cluster.start(3);
+            log.checkReadable(cluster.newLogs(), ENTRIES);
+
+            cluster.restartEmpty(3);
+            assertThatThrownBy(() -> cluster.newLogs().readEntry(log.id, 1).join())
+                    .hasCauseInstanceOf(LostEntryException.class);
+        }
+    }
+
+    /** Nothing waits for a node that the table doesn't list. */
+    @Test
+    void aSurplusCopyThatTurnsUpAfterItsEntriesWereGivenUpIsNotDeleted(@TempDir Path folder) throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = leaveOnlyASurplusCopy(cluster);
+            cluster.stop(3);
+            cluster.members.forget(3);
+            cluster.repairing(0);
+            LogCluster.eventually()
+                    .untilAsserted(() -> assertThat(cluster.copyProblems(log)).isEmpty());
+            cluster.start(3);
+            BookieLogs giver = cluster.logsOf(3);
+            giver.startShedding(cluster.bookie(3), new NoLosses());
+
+            LogCluster.eventually().until(() -> !giver.shed(0, 1 << 20, 1 << 20));
+
+            assertThat(cluster.bookie(3).bookie().store().ledgers())
+                    .contains(cluster.lastLedger(log).id());
+        }
+    }
+
+    @Test
+    void aDrainThatHasNotEndedExcusesNoNodeFromAnswering(@TempDir Path folder) throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = closedAtNewestLevel(cluster, ENTRIES);
+            giveUpAllDisks(cluster);
+            cluster.storeCopy(2, log, 1);
+            cluster.stop(2);
+            cluster.members.retire(2).acceptLoss(2);
+
+            assertThat(cluster.copyProblems(log)).anyMatch(problem -> problem.contains("node 2 is draining"));
+            assertThatThrownBy(() -> cluster.newLogs().readEntry(log.id, 1).join())
+                    .hasCauseInstanceOf(IOException.class);
+        }
+    }
+
+    @Test
+    void aLossStaysAcceptedWhileRepairFillsTheNewDiskInStretches(@TempDir Path folder) throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = closedAtNewestLevel(cluster, 10 * ENTRIES);
+            giveUpAllDisks(cluster);
+            Bookies bookies = cluster.newBookies();
+            LongStream.range(0, 9 * ENTRIES).forEach(entry -> cluster.storeCopy(2, log, entry, bookies));
+
+            cluster.repairOn(0, new HastyScheduler());
+
+            LogCluster.eventually()
+                    .untilAsserted(() -> assertThat(cluster.copyProblems(log)).isEmpty());
+            log.checkReadable(cluster.newLogs(), 9 * ENTRIES);
+        }
+    }
+
+    @Test
     void anEndedLedgerIsSoundUntilItHasNoWholeCopy(@TempDir Path folder) throws Exception {
         try (LogCluster cluster = new LogCluster(folder, 3)) {
             WrittenLog log = cluster.write(0).save(ENTRIES);
@@ -166,6 +259,33 @@ class GivenUpDisksTest {
                                     .hasMessageContaining("nodes [2] had before"));
             assertThatThrownBy(() -> logs.readEntry(closed.id, 1).join()).hasMessageContaining("nodes [2] had before");
         }
+    }
+
+    /** Its clock runs a thousand times too fast, so each stretch of repair ends after a batch or two. */
+    private static final class HastyScheduler extends SystemScheduler {
+        private final long start = System.nanoTime();
+
+        @Override
+        public long nanos() {
+            return 1000 * (System.nanoTime() - start);
+        }
+    }
+
+    private static WrittenLog closedAtNewestLevel(LogCluster cluster, int entries) {
+        cluster.members.atNewestLevel();
+        WrittenLog log = cluster.write(0).save(entries);
+        log.abandon();
+        cluster.newLogs().close(log.id).join();
+        return log;
+    }
+
+    /** On node 3. */
+    private static WrittenLog leaveOnlyASurplusCopy(LogCluster cluster) throws IOException {
+        WrittenLog log = closedAtNewestLevel(cluster, ENTRIES);
+        cluster.addNodes(1);
+        LongStream.range(0, ENTRIES).forEach(entry -> cluster.storeCopy(3, log, entry));
+        giveUpAllDisks(cluster);
+        return log;
     }
 
     private static void giveUpAllDisks(LogCluster cluster) throws IOException {

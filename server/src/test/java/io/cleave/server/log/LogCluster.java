@@ -178,7 +178,7 @@ public final class LogCluster implements AutoCloseable {
         return new ChainStore(session);
     }
 
-    ChainStore chainsRestoredAt(long tableVersion) {
+    public ChainStore chainsRestoredAt(long tableVersion) {
         StoreRecord record = new StoreRecord(
                 1, tableVersion, 0, session.location(), "", "", TableMark.NONE, TableMark.NONE, List.of());
         session.trust().checked(new StoreRecord.Stored(record, session.root(), 0));
@@ -209,12 +209,20 @@ public final class LogCluster implements AutoCloseable {
                 .startRepair();
     }
 
+    void repairOn(int node, Scheduler scheduler) {
+        logsOn(config(Map.of("node.id", "" + node)), newChains(), scheduler).startRepair();
+    }
+
     private BookieLogs logsOn(Config config, ChainStore store) {
+        return logsOn(config, store, Scheduler.SYSTEM);
+    }
+
+    private BookieLogs logsOn(Config config, ChainStore store, Scheduler scheduler) {
         LogResources budget = LogResources.of(config);
         return closedAtEnd(new BookieLogs(
                 config,
                 members::table,
-                Scheduler.SYSTEM,
+                scheduler,
                 store,
                 new AddLinks(newAppender(), Optional.empty(), members::table, budget, budget.newAllocator()),
                 Bookies.forReading(Optional.empty(), members::table, budget, budget.newAllocator())));
@@ -260,8 +268,11 @@ public final class LogCluster implements AutoCloseable {
 
     /** As repair does. */
     public void storeCopy(int node, WrittenLog log, long entry) {
+        storeCopy(node, log, entry, newBookies());
+    }
+
+    void storeCopy(int node, WrittenLog log, long entry, Bookies bookies) {
         long ledger = chain(log).holding(entry).get(0).id();
-        Bookies bookies = newBookies();
         eventually()
                 .until(() -> bookies.restore(node, ledger, entry, Envelope.Watermarks.NONE, log.entry(entry), false)
                         .join());

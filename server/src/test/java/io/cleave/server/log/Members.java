@@ -92,7 +92,7 @@ public final class Members {
         return join(node, member(node).info().machine(), member(node).info().bookie());
     }
 
-    Members beginEpoch() {
+    public Members beginEpoch() {
         epoch++;
         return put(member(0));
     }

@@ -10,6 +10,7 @@ import io.cleave.server.log.builtin.read.EntryReader;
 import io.cleave.server.log.builtin.wire.Bookies;
 import io.cleave.server.log.builtin.wire.Envelope;
 import io.cleave.server.log.chain.ChainStore;
+import io.cleave.server.log.chain.Holes;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.chain.ReclaimedFronts;
 import java.io.IOException;
@@ -137,6 +138,35 @@ class ReclaimedLedgerTest {
         }
     }
 
+    /** Repair has made the ledger whole, so only its holes still tell of the loss. */
+    @Test
+    void whatWasGivenUpBeforeTheBackupIsNotTakenForExpiry(@TempDir Path folder) throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = cluster.write(0).save(10);
+            cluster.newLogs().close(log.id).join();
+            ChainStore restored = cluster.chainsRestoredAt(
+                    cluster.members.atNewestLevel().beginEpoch().table().version());
+            restored.read(log.id).join();
+            cluster.chains
+                    .update(
+                            log.id,
+                            chain -> chain.withEach(ledger ->
+                                    ledger.withHole(new Holes.Run(0, 2, false)).withHole(new Holes.Run(4, 10, false))))
+                    .join();
+
+            assertThat(cluster.newLogs().firstLeft(log.id).join()).isZero();
+
+            // A process that hears of the holes only while it searches.
+            CompletableFuture<Void> heard = new CompletableFuture<>();
+            LogReader logs = new WithoutFront(10, new LostEntryException(log.id, 0), heard);
+            CompletableFuture<Long> first =
+                    new ReclaimedFronts(restored, cluster.members::table, logs).firstLeft(log.id);
+            restored.read(log.id).join();
+            heard.complete(null);
+            assertThat(first).isCompletedWithValue(0L);
+        }
+    }
+
     @Test
     void oneReplacedDiskHidesNoExpiry(@TempDir Path folder) throws Exception {
         try (LogCluster cluster = new LogCluster(folder, 3)) {
@@ -203,7 +233,12 @@ class ReclaimedLedgerTest {
         return log;
     }
 
-    private record WithoutFront(long entries, Exception failure) implements LogReader {
+    /** @param ready no read is answered before this */
+    private record WithoutFront(long entries, Exception failure, CompletableFuture<Void> ready) implements LogReader {
+        WithoutFront(long entries, Exception failure) {
+            this(entries, failure, CompletableFuture.completedFuture(null));
+        }
+
         @Override
         public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
             return readEntry(logId, entry);
@@ -211,9 +246,9 @@ class ReclaimedLedgerTest {
 
         @Override
         public CompletableFuture<byte[]> readEntry(long logId, long entry) {
-            return entry < entries
+            return ready.thenCompose(now -> entry < entries
                     ? CompletableFuture.failedFuture(failure)
-                    : CompletableFuture.completedFuture(new byte[0]);
+                    : CompletableFuture.completedFuture(new byte[0]));
         }
 
         @Override

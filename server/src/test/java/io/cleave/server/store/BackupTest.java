@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.log.BackupMark;
 import io.cleave.core.ring.Address;
 import io.cleave.core.rollback.TableMark;
@@ -25,6 +26,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import org.apache.zookeeper.ZKUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,9 +64,7 @@ class BackupTest {
                 record -> record.retiredFor(new StoreLocation(session.location().members(), "/new")));
 
         assertRefused(session, "store.root=/new");
-        assertThat(Backup.take(session, true, new FirstMark(session), () -> {})
-                        .table()
-                        .version())
+        assertThat(Backup.take(session, true, new FirstMark(session)).table().version())
                 .isEqualTo(3);
     }
 
@@ -167,7 +167,7 @@ class BackupTest {
 
     private static FirstMark placed(StoreSession session) {
         FirstMark mark = new FirstMark(session);
-        Backup.take(session, false, mark, () -> {});
+        Backup.take(session, false, mark);
         return mark;
     }
 
@@ -186,7 +186,8 @@ class BackupTest {
         session.current().multi(List.of(session.creation(new Layout("/shared").bookKeeper(), new byte[] {1})));
         assertThat(BookKeeperMetadata.of(store.configOf(1, Map.of()))).isEmpty();
         BookKeeperMetadata here = metadataAt(store.members());
-        Backup backup = Backup.take(session, false, new FirstMark(session), () -> here.checkOutlives(session));
+        here.checkOutlives(session);
+        Backup backup = Backup.take(session);
         assertThatThrownBy(() -> here.checkIsThereFor(backup, session)).hasMessageContaining("lacks the metadata");
         metadataAt("127.0.0.1:1").checkIsThereFor(backup, session);
 
@@ -196,10 +197,25 @@ class BackupTest {
         session.current().setData("/ledgers/INSTANCEID", new byte[] {1}, -1);
         here.checkIsThereFor(backup, session);
 
-        Backup.forgetNewest(session);
-        assertThatThrownBy(() -> Backup.take(session, false, new FirstMark(session), () -> here.checkOutlives(session)))
-                .hasMessageContaining("--store-stays");
-        assertThat(new ChainStore(session).newestBackup().join()).isEqualTo(BackupMark.NONE);
+        assertThatThrownBy(() -> here.checkOutlives(session)).hasMessageContaining("--store-stays");
+    }
+
+    @Test
+    void aBackupCanBeRestoredAfterTheLossOfAStoreThatHeldBookKeepersMetadata() throws Exception {
+        StoreSession session = filled("/shared", "cluster", 3);
+        session.createPath("/ledgers/LAYOUT");
+        BookKeeperMetadata metadata = metadataAt(store.members());
+        Backup backup = Backup.take(session); // As with --store-stays.
+        metadata.checkIsThereFor(backup, session);
+
+        ZKUtil.deleteRecursive(session.current(), "/ledgers");
+        StoreSession empty = store.connect(Map.of("store.root", "/restored"));
+        new Restoration(empty, 10).restore(backup, true);
+
+        KnownBug.stillShows(
+                "moved-store-strands-bookkeeper",
+                () -> assertThatCode(() -> metadata.checkIsThereFor(backup, empty))
+                        .doesNotThrowAnyException());
     }
 
     private BookKeeperMetadata metadataAt(String server) {

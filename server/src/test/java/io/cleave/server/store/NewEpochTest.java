@@ -13,6 +13,7 @@ import io.cleave.core.ring.Address;
 import io.cleave.core.rollback.LostSettings;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
@@ -115,6 +116,33 @@ class NewEpochTest {
                 first, new Lease(store.connect(), "holder").take().orElseThrow());
         assertThat(carried.applyWith(lead, early)).isEqualTo(TableWriter.Verdict.OUTDATED_VERSION);
         assertThat(carried.applyWith(lead, whole)).isEqualTo(TableWriter.Verdict.COMMITTED);
+    }
+
+    /** It deletes no live record, and is what erases deleted ones in time. */
+    @Test
+    void theReclaimAgeOutlastsANewEpochThoughANodeIsLate() throws Exception {
+        long reclaimAfterMs = Duration.ofDays(1).toMillis();
+        Lease lease = new Lease(tool, "test");
+        long fence = lease.take().orElseThrow();
+        admit(0, fence);
+        admit(1, fence);
+        lease.release(fence);
+        Table lost = stored().apply(Commits.commit(4, 0, new Change.RaiseFormatLevel(FormatLevel.THIRD)))
+                .apply(Commits.commit(5, 0, new Change.GateExpiry()))
+                .apply(Commits.commit(
+                        6,
+                        0,
+                        new Change.PutRetention(
+                                new Retention(Duration.ofDays(30).toMillis(), Retention.UNLIMITED, reclaimAfterMs))));
+        Table first = new Table(new NewEpoch(tool, SKIPPED).acceptLoss());
+
+        check(0, lost);
+
+        assertThat(new CarriedSettings(tool).pending().orElseThrow().changesTo(first))
+                .contains(
+                        new Change.GateExpiry(),
+                        new Change.PutRetention(
+                                new Retention(Retention.LONGEST.ageMs(), Retention.UNLIMITED, reclaimAfterMs)));
     }
 
     @Test

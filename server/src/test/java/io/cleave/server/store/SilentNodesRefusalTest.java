@@ -11,6 +11,7 @@ import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Snapshot;
+import io.cleave.core.table.Table;
 import io.cleave.server.config.Config;
 import io.cleave.server.store.verify.MarkFile;
 import io.cleave.server.store.verify.OwnLedgers;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -136,6 +138,47 @@ class SilentNodesRefusalTest {
         assertThat(answersWhenStopping.get(0))
                 .filteredOn(name -> name.startsWith("roll"))
                 .hasSize(1);
+    }
+
+    /** Its process may be one of the store's members too. */
+    @Test
+    void aDismissedNodeExitsOnlyOnceTheEpochHasBegun() throws Exception {
+        CompletableFuture<Throwable> exit = startNodeWithATable();
+        RollCall calls = new RollCall(tool);
+
+        new NewEpoch(tool, 10).acceptLoss(System.nanoTime(), listed -> {}, listed -> {
+            calls.dismissAll(listed, Set.of(), PATIENTLY);
+            await().during(BRIEFLY).until(() -> !exit.isDone());
+            calls.dismissAll(listed, Set.of(), PATIENTLY);
+        });
+
+        assertThat(exit.get(1, TimeUnit.MINUTES)).hasMessageContaining("Start this process again");
+    }
+
+    /** The operator has put the store's newest data back instead of repeating the command. */
+    @Test
+    void aDismissedNodeAlsoExitsIfTheOldEpochGoesOn() throws Exception {
+        CompletableFuture<Throwable> exit = startNodeWithATable();
+        StoreRecord sound = record().value();
+        StoreRecord.replace(tool, record(), sound.withObjection("it went back", TableMark.NONE));
+        new RollCall(tool).dismissAll(table(), Set.of(), PATIENTLY);
+
+        StoreRecord.replace(tool, record(), sound);
+
+        assertThat(exit.get(1, TimeUnit.MINUTES)).hasMessageContaining("Start this process again");
+    }
+
+    /** Returns the failure with which its process would exit. */
+    private CompletableFuture<Throwable> startNodeWithATable() throws Exception {
+        admit(1, listening());
+        CompletableFuture<Throwable> exit = new CompletableFuture<>();
+        Thread.UncaughtExceptionHandler usual = Thread.getDefaultUncaughtExceptionHandler();
+        started.push(() -> Thread.setDefaultUncaughtExceptionHandler(usual));
+        Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> exit.complete(failure));
+        StoreVerifier node = startNode(1, CLUSTER);
+        node.remember(new Table(table()));
+        await().until(node::awaitChecked);
+        return exit;
     }
 
     @Test

@@ -78,11 +78,11 @@ public final class FailureDetector {
     private static final long SYMPTOMS_LAST_MS = 3000;
 
     public final SlowMachines slowMachines;
+    final GracePeriod grace;
 
     private final TermClock time;
     private final long timeoutMs;
     private final long graceMs;
-    private final GracePeriod grace;
     /** Nodes that have come back from an eviction before their partitions had heirs, which counts as a restart. */
     private final Set<Integer> awaitPartitions = new HashSet<>();
 
@@ -147,7 +147,7 @@ public final class FailureDetector {
                 watches.values().stream().map(watch -> watch.machine).distinct().count();
         severalMachines = Math.max(machines >= MACHINES_THAT_SPARE_TWO ? 3 : 2, machines / 10);
         if (restarts && onSeveralMachines(watch -> isQuiet(watch) || time.since(watch.restartedAt) < 2 * timeoutMs)) {
-            grace.lastAtLeast(graceMs);
+            grace.renew();
             openingGrace = false;
         }
     }

@@ -2,7 +2,7 @@ package io.cleave.core.coordinator.membership;
 
 import io.cleave.core.coordinator.state.TermClock;
 
-/** A time in which nobody is evicted and no deadline runs. It can be prolonged, but not for ever. */
+/** A time of patience, which can be prolonged, but not for ever. */
 final class GracePeriod {
     private static final int LONGEST_IN_GRACES = 6;
 
@@ -11,6 +11,7 @@ final class GracePeriod {
     private long since;
     private long until;
     private long spentUntil;
+    private long renewals;
 
     GracePeriod(TermClock time, long graceMs) {
         this.time = time;
@@ -24,6 +25,17 @@ final class GracePeriod {
     /** Whether it has reached its limit, so that whatever prolonged it may still be going on. */
     boolean isSpent() {
         return time.now() < spentUntil;
+    }
+
+    /** Asks for one whole grace from now on. */
+    void renew() {
+        renewals++;
+        lastAtLeast(graceMs);
+    }
+
+    /** It includes those that the limit has cut short or refused. */
+    long renewals() {
+        return renewals;
     }
 
     void lastAtLeast(long ms) {

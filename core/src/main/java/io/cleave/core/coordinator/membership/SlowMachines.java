@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -27,8 +28,11 @@ public final class SlowMachines {
     private static final int TIMEOUTS_PER_PERIOD = 10;
     private static final int LATE_BY_SHARE_OF_TIMEOUT = 5;
 
-    /** A node is slow in a period if it is overdue for this share of it. */
+    /** A node is late in a period if it is overdue for this share of it. */
     private static final int OVERDUE_SHARE_OF_PERIOD = 4;
+
+    /** Machines that share a crowded host are all late now and then, and chance decides which is the latest. */
+    private static final int TIMES_AS_LATE_AS_OTHERS = 4;
 
     private static final int SLOW_PERIODS_TO_EMPTY = 3;
 
@@ -92,11 +96,11 @@ public final class SlowMachines {
         Map<String, List<Member>> machines = index.table().members().stream()
                 .filter(member -> member.live() && !member.draining())
                 .collect(Collectors.groupingBy(member -> member.info().machine(), TreeMap::new, Collectors.toList()));
-        machines.forEach(this::endPeriod);
+        endPeriod(machines);
         overdueMsByNode.clear();
         emptied.keySet().removeIf(machine -> !machines.containsKey(machine) || hasRecovered(historyOf(machine)));
         long troubled = machines.keySet().stream()
-                .filter(machine -> historyOf(machine).slowPeriods > 0)
+                .filter(machine -> historyOf(machine).timelyPeriods == 0)
                 .count();
         int most = Math.max(1, machines.size() / MACHINES_FOR_EACH_EMPTIED);
         if (machines.size() < LEAST_MACHINES || mayNeedEveryNode(index)) {
@@ -111,15 +115,27 @@ public final class SlowMachines {
         }
     }
 
-    private void endPeriod(String machine, List<Member> nodes) {
-        long slowNodes = nodes.stream()
-                .filter(node -> overdueMsByNode.getOrDefault(node.id(), 0L) >= periodMs / OVERDUE_SHARE_OF_PERIOD)
-                .count();
-        boolean slow = 2 * slowNodes > nodes.size();
-        History history = historyOf(machine);
-        history.slowPeriods = slow ? history.slowPeriods + 1 : 0;
-        history.timelyPeriods = slow ? 0 : history.timelyPeriods + 1;
-        history.isExcused &= history.timelyPeriods < TIMELY_PERIODS_TO_END_AN_EXCUSE;
+    private void endPeriod(Map<String, List<Member>> machines) {
+        long usualMs = lowerMedian(machines.values().stream().mapToLong(this::overdueMsOf));
+        machines.forEach((machine, nodes) -> {
+            long overdueMs = overdueMsOf(nodes);
+            boolean late = overdueMs >= periodMs / OVERDUE_SHARE_OF_PERIOD;
+            boolean slow = late && overdueMs >= TIMES_AS_LATE_AS_OTHERS * usualMs;
+            History history = historyOf(machine);
+            history.slowPeriods = slow ? history.slowPeriods + 1 : 0;
+            history.timelyPeriods = late ? 0 : history.timelyPeriods + 1;
+            history.isExcused &= history.timelyPeriods < TIMELY_PERIODS_TO_END_AN_EXCUSE;
+        });
+    }
+
+    /** For how long most of a machine's nodes were overdue in this period. */
+    private long overdueMsOf(List<Member> nodes) {
+        return lowerMedian(nodes.stream().mapToLong(node -> overdueMsByNode.getOrDefault(node.id(), 0L)));
+    }
+
+    private static long lowerMedian(LongStream values) {
+        long[] sorted = values.sorted().toArray();
+        return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
     }
 
     private void weigh(String machine, List<Member> nodes, int most, TableIndex index, PartitionLoads loads) {

@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator.split;
 
+import io.cleave.core.coordinator.membership.DeadlinePause;
 import io.cleave.core.coordinator.state.CommitDraft;
 import io.cleave.core.coordinator.state.SplitEdits;
 import io.cleave.core.coordinator.state.TableIndex;
@@ -33,11 +34,19 @@ public final class SplitProgress {
         long stalledMs;
         long recordedAt;
 
+        /** The graces that restarts have asked for since its last progress, less the time that it has stood still. */
+        long owedMs;
+
         Watch(Split split, long version, long now) {
             this.split = split;
             partiesSetAtVersion = version;
             stalledMs = split.stalledMs();
             recordedAt = now;
+        }
+
+        void advanced() {
+            stalledMs = 0;
+            owedMs = 0;
         }
     }
 
@@ -61,23 +70,28 @@ public final class SplitProgress {
                 watch.recordedAt = time.now();
             }
             if (split.phase() != watch.split.phase()) {
-                watch.stalledMs = 0;
+                watch.advanced();
             }
             watch.split = split;
         }
     }
 
     /** Counts time in which the splits could have advanced. */
-    public void passed(long ms) {
+    public void passed(long ms, DeadlinePause.Tick pause) {
         for (Watch watch : watches.values()) {
-            boolean waitsForOperator =
-                    watch.split.phase() == Phase.INTENT && watch.split.terms().held();
-            watch.stalledMs = waitsForOperator ? 0 : watch.stalledMs + ms;
+            watch.owedMs += pause.newlyOwedMs();
+            if (watch.split.phase() == Phase.INTENT && watch.split.terms().held()) {
+                watch.advanced();
+            } else if (pause.forAll() || (pause.forThoseOwed() && watch.owedMs > 0)) {
+                watch.owedMs = Math.max(0, watch.owedMs - ms);
+            } else {
+                watch.stalledMs += ms;
+            }
         }
     }
 
     void advanced(Split split) {
-        watchOf(split).stalledMs = 0;
+        watchOf(split).advanced();
     }
 
     public void heard(Heartbeat heartbeat, TableIndex index) {
@@ -145,7 +159,7 @@ public final class SplitProgress {
                 : (report.copied() > before.copied() && !before.caughtUp())
                         || (!report.caughtUp() && report.steps() > before.steps());
         if (progressed) {
-            watch.stalledMs = 0;
+            watch.advanced();
         }
     }
 

@@ -52,7 +52,7 @@ public final class Carriers {
     private final Map<Topic, Carrier> busy = new LinkedHashMap<>();
 
     /** The batches of a carrier that has no room stay as they came, in their requests' share of the memory. */
-    private final HeapShares heap = new HeapShares(32 << 20, 32 << 20);
+    private final HeapShares heap = HeapShares.ofCarriers(32 << 20, 32 << 20);
 
     /** For all that {@linkplain Carrier#isWaiting wait}, who get none of the others' memory. The last batch may exceed it. */
     private final long waitingBytes;

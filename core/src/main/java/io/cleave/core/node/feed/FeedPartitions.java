@@ -34,7 +34,7 @@ final class FeedPartitions {
     private final Map<Topic, FeedPartition> busy = new LinkedHashMap<>();
 
     /** The offers of a feed that has no room wait at their senders. */
-    private final HeapShares heap = new HeapShares(48 << 20, 16 << 20);
+    private final HeapShares heap = HeapShares.ofFeeds(48 << 20);
 
     private long bytesOnFullDisks;
 

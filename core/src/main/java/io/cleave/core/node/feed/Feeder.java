@@ -29,6 +29,9 @@ final class Feeder {
     /** An unreadable member sits out for so many times as long as its read took, so that the others have most of the time. */
     private static final int REST_FACTOR = 4;
 
+    /** But not for longer than this while the others have nothing. */
+    private static final long LONGEST_IDLE_NANOS = Duration.ofSeconds(5).toNanos();
+
     final UnfedQueue queue;
 
     private final FeedSite site;
@@ -37,6 +40,7 @@ final class Feeder {
     private long offeredBytes;
     private long heapBytes;
     private long beganAtNanos;
+    private long endedAtNanos;
     private long readingNanos;
     private long dueAtNanos = Long.MIN_VALUE;
 
@@ -104,22 +108,22 @@ final class Feeder {
         if (nowNanos < unreadableUntilNanos) {
             return Optional.of(unreadable);
         }
-        return queue.places().stream()
-                .findFirst()
-                .filter(place -> nowNanos - place.sinceNanos > Courier.WORRYING_WAIT_NANOS)
-                .map(place -> "records have waited for over 10 s to be copied to the feed " + queue.feed.label());
+        return Feeders.isStuck(queue, nowNanos)
+                ? Optional.of("records have waited for over 10 s to be copied to the feed " + queue.feed.label())
+                : Optional.empty();
     }
 
     private List<Stretch> choose(long nowNanos) {
         List<Stretch> stretches = new ArrayList<>();
         List<UnfedQueue.Place> passed = new ArrayList<>();
         offeredBytes = 0;
+        boolean othersAreBusy = nowNanos - endedAtNanos < LONGEST_IDLE_NANOS;
         for (UnfedQueue.Place place : queue.places()) {
             Topic topic = site.state().served(place.hash);
             FedOffset fed = topic == null ? null : FedOffset.of(topic, queue.feed.life());
             Stretch stretch = topic == null
                             || fed == null
-                            || nowNanos < place.restsUntilNanos
+                            || (othersAreBusy && nowNanos < place.restsUntilNanos)
                             || site.state().unfed.newcomers.contains(topic)
                     ? null
                     : new Stretch(place, topic, fed, site.lossVersion() > 0);
@@ -253,15 +257,23 @@ final class Feeder {
         }
         heapBytes = 0;
         long now = site.nanos();
+        endedAtNanos = now;
+        boolean hasEndedARest = false;
         for (Stretch stretch : stretches) {
             Throwable failure = stretch.failure();
             if (failure != null) {
                 setAside(stretch, failure, now);
+            } else if (now < stretch.place.restsUntilNanos) {
+                stretch.place.restsUntilNanos = now;
+                hasEndedARest = true;
             }
             // One that was crowded out keeps its turn.
             if (failure != null || stretch.hasAdvanced()) {
                 requeue(stretch.place, stretch.isCurrent(site.state()) ? 0 : stretch.copiedBytes(), now);
             }
+        }
+        if (hasEndedARest && queue.places().stream().noneMatch(place -> now < place.restsUntilNanos)) {
+            unreadableUntilNanos = Long.MIN_VALUE;
         }
         feeders.offerEnded(this);
     }

@@ -32,9 +32,7 @@ final class Feeders {
     /** While the offers under way are of about this size, only a feed with few of them begins another. */
     private static final long COMMON_BYTES = 32 << 20;
 
-    private static final long RESERVE_BYTES = 16 << 20;
-
-    /** The sweep pauses while so many members wait. */
+    /** While so many members wait, the sweep pauses, or passes over those whose queues are stuck and comes back for them. */
     private static final int MAX_SWEPT_PLACES = 1 << 16;
 
     private static final int TOPICS_PER_SWEEP_STEP = 1024;
@@ -49,7 +47,7 @@ final class Feeders {
     private final Map<Feeder, Runnable> awaitingHeap = new LinkedHashMap<>();
 
     /** Counted afresh for each use. */
-    private final HeapShares shares = new HeapShares(COMMON_BYTES, RESERVE_BYTES);
+    private final HeapShares shares = HeapShares.ofFeeds(COMMON_BYTES);
 
     /** An idle one is kept for what it has heard from its feed. */
     private final Map<UnfedQueue, Feeder> feeders = new HashMap<>();
@@ -61,6 +59,10 @@ final class Feeders {
     private int generation;
     private int sweeps;
     private long sweepAtNanos = Long.MIN_VALUE;
+    private boolean isCrowded;
+
+    /** When to sweep again for members that were passed over. */
+    private long returnAtNanos = Long.MAX_VALUE;
 
     Feeders(FeedSite site) {
         this.site = site;
@@ -72,7 +74,7 @@ final class Feeders {
                 Fed.Receipt::hash,
                 FeedSite.ASK_AGAIN,
                 (receipt, local) -> take(receipt));
-        sweep = new ServedSweep<>(site.state(), TOPICS_PER_SWEEP_STEP, topic -> unfed.lookAt(topic, sweepAtNanos));
+        sweep = new ServedSweep<>(site.state(), TOPICS_PER_SWEEP_STEP, this::visit);
         enrolment = new Enrolment(site);
     }
 
@@ -171,13 +173,40 @@ final class Feeders {
             return sweepAtNanos;
         }
         sweepAtNanos = nowNanos;
-        if (!site.maySweep()
-                || places(waiting) + places(offering) > MAX_SWEPT_PLACES
-                || !sweep.step(sweeps, nowNanos)) {
+        isCrowded = places(waiting) + places(offering) > MAX_SWEPT_PLACES;
+        if (!site.maySweep() || (isCrowded && placesThatMove() > MAX_SWEPT_PLACES)) {
             return Long.MAX_VALUE;
         }
-        sweepAtNanos = site.nanos() + SWEEP_REST_NANOS;
-        return sweepAtNanos;
+        if (sweep.step(sweeps, nowNanos)) {
+            sweepAtNanos = site.nanos() + SWEEP_REST_NANOS;
+            return sweepAtNanos;
+        }
+        if (!isCrowded && nowNanos >= returnAtNanos) {
+            returnAtNanos = Long.MAX_VALUE;
+            sweeps++;
+        }
+        return Long.MAX_VALUE;
+    }
+
+    private void visit(Topic topic) {
+        UnfedQueue queue = isCrowded ? unfed.queueOf(topic) : null;
+        if (queue != null && isStuck(queue, sweepAtNanos)) {
+            returnAtNanos = Math.min(returnAtNanos, sweepAtNanos + Courier.WORRYING_WAIT_NANOS);
+        } else {
+            unfed.lookAt(topic, sweepAtNanos);
+        }
+    }
+
+    static boolean isStuck(UnfedQueue queue, long nowNanos) {
+        return !queue.places().isEmpty()
+                && nowNanos - queue.places().iterator().next().sinceNanos > Courier.WORRYING_WAIT_NANOS;
+    }
+
+    private int placesThatMove() {
+        return Stream.concat(waiting.stream(), offering.stream())
+                .filter(feeder -> !isStuck(feeder.queue, sweepAtNanos))
+                .mapToInt(feeder -> feeder.queue.places().size())
+                .sum();
     }
 
     private static int places(Set<Feeder> feeders) {

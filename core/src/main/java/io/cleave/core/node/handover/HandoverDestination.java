@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -95,7 +96,7 @@ public final class HandoverDestination {
     }
 
     /** Returns when to be called again. {@code onAdopted} runs as soon as a range can be served. */
-    public long step(Runnable onAdopted) {
+    public long step(Consumer<Partition> onAdopted) {
         replayCache.fetchPreviousLogs();
         replayCache.release(!tasks.isEmpty());
         if (tasks.isEmpty()) {
@@ -110,9 +111,10 @@ public final class HandoverDestination {
             LocalPartition owned = task.owned();
             if (owned != null && task.intake().isReadyToAdopt()) {
                 each.remove();
+                Partition partition = owned.partition();
                 adopt(owned, task.intake());
                 cutIfFull();
-                onAdopted.run();
+                onAdopted.accept(partition);
             }
             cutIfFull();
         }

@@ -294,7 +294,11 @@ public final class Keeper {
                 followsLoss ? null : passFor(topic, isInCut),
                 scope,
                 followsLoss);
+        long beganNanos = environment.clock().nanos();
         rewrites.start(topic, plan, (rewritten, bytesWritten, failure) -> {
+            if (compaction != null && plan.pass() != null && failure == null) {
+                compaction.passTook(environment.clock().nanos() - beganNanos);
+            }
             if (isCharged) {
                 charge(topic, bytesWritten);
             }

@@ -125,7 +125,8 @@ final class RoundSweep {
             KeptView view = topic.keptView();
             state.log.afterDurable(() -> rewrites.lane.execute(() -> {
                 var unused = StuckLogs.of(view, table.rounds().cut(), environment.logs())
-                        .thenAcceptAsync(logs -> stuckIn.put(hash, logs), environment.mailbox());
+                        .thenAcceptAsync(logs -> stuckIn.put(hash, logs), environment.mailbox())
+                        .exceptionally(Bugs::report);
             }));
         }
     }

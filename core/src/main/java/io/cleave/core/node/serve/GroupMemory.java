@@ -7,6 +7,7 @@ import io.cleave.core.topic.TopicMemory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shares out a node's memory for groups. A group belongs to a tenant, as {@link TenantPrefixes} says, or to nobody.
@@ -69,8 +70,13 @@ final class GroupMemory {
         return use == nobodys ? use.heapBytes : Math.min(use.heapBytes, groupLimitBytes / 2);
     }
 
+    @Nullable
+    String tenantOf(String groupId) {
+        return prefixes.tenantOf(groupId);
+    }
+
     private Use useOf(String groupId) {
-        String tenant = prefixes.tenantOf(groupId);
+        String tenant = tenantOf(groupId);
         return tenant == null ? nobodys : byTenant.computeIfAbsent(tenant, absent -> new Use());
     }
 }

@@ -33,6 +33,8 @@ public final class GroupRequestHandler {
     private final OwnerState state;
     private final NodeEnvironment environment;
     private final TopicMemory memory;
+    private final GrowthRoom growth;
+    private final ReserveShare forCommits;
     private final Grants grants;
     private final Consumer<Group> onTick;
     private final ItemRuntime<Group, GroupCoordinator> runtime;
@@ -44,6 +46,7 @@ public final class GroupRequestHandler {
             OwnerState state,
             NodeEnvironment environment,
             TopicMemory memory,
+            GrowthRoom growth,
             HeldRequests waiting,
             Grants grants,
             Consumer<Group> onTick,
@@ -53,6 +56,8 @@ public final class GroupRequestHandler {
         this.state = state;
         this.environment = environment;
         this.memory = memory;
+        this.growth = growth;
+        forCommits = new ReserveShare(state.log, environment.logs());
         runtime = new ItemRuntime<>(Group.class, new Rules(), state, environment.clock(), waiting, cutEntry);
         sweep = new ItemSweep<>(
                 ItemKind.GROUP,
@@ -232,12 +237,20 @@ public final class GroupRequestHandler {
         } else if (isNew && !changes.isEmpty()) {
             written.logged(runtime.create(coordinator), true);
             sweep.changed(group, heapBefore, 0);
+        } else if (!logged.isEmpty() && edits.isEmpty() && state.log.isOutOfSpace()) {
+            keepUnlogged(group);
         } else if (!logged.isEmpty()) {
             int bytes = runtime.change(coordinator, RecordKind.GROUP, out -> logged.forEach(each -> each.writeTo(out)));
             written.logged(bytes, !edits.isEmpty());
+            if (state.log.isOutOfSpace()) {
+                forCommits.wrote(bytes, environment.clock().nanos());
+            }
         } else if (!changes.isEmpty()) {
             // So that a copy which is under way takes the notes along.
             state.topics.put(group, state.log.stamp());
+        }
+        if (coordinator.exists() && group.heapBytes() != heapBefore) {
+            growth.took(sweep.memory().tenantOf(group.name()), group.heapBytes() - heapBefore);
         }
         runtime.settle(coordinator);
     }
@@ -245,26 +258,34 @@ public final class GroupRequestHandler {
     /** Of a group that doesn't exist. */
     private void keepWhatWasAsked(GroupCoordinator coordinator, Written written) {
         Group tombstone = coordinator.group().tombstone();
-        if (state.topics.item(tombstone.hash()) != null || memory.hasRoomForTombstone(state.tombstonesCounted())) {
-            written.logged(runtime.delete(coordinator, tombstone), false);
-        } else {
+        if (state.topics.item(tombstone.hash()) == null && !memory.hasRoomForTombstone(state.tombstonesCounted())) {
             state.tenures.dropUnlogged(
                     Objects.requireNonNull(tombstone.changes()),
                     environment.clock().nanos());
+        } else if (state.log.isOutOfSpace()) {
+            keepUnlogged(tombstone);
+        } else {
+            written.logged(runtime.delete(coordinator, tombstone), false);
         }
     }
 
-    private GroupCoordinator.Room roomFor(String groupId, boolean isNew) {
+    private void keepUnlogged(Group noted) {
+        state.topics.put(noted, state.log.stamp());
+        state.tenures.keepUnlogged(environment.clock().nanos());
+    }
 
+    private GroupCoordinator.Room roomFor(String groupId, boolean isNew) {
         boolean inMemory = sweep.hasMemoryFor(groupId, isNew, memory);
         return new GroupCoordinator.Room(
                 !state.log.isOutOfSpace(),
+                forCommits.allowsWrite() && !(isNew && state.log.isOutOfSpace()),
                 inMemory,
                 sweep.memory().subscriptionRoom(groupId),
                 inMemory
                         && (isNew
                                 ? memory.hasRoomForTombstone(state.tombstonesCounted())
-                                : sweep.memory().admitsNew(groupId)));
+                                : sweep.memory().admitsNew(groupId)),
+                bytes -> growth.admits(sweep.memory().tenantOf(groupId), bytes));
     }
 
     private final class Rules implements ItemRuntime.Rules<Group, GroupCoordinator> {

@@ -67,6 +67,7 @@ public final class ProducerMemory {
 
     private final OwnerState state;
     private final TopicMemory memory;
+    private final GrowthRoom growth;
 
     /** As the latest whole sweep found it, with what has changed here since. */
     private Count count = new Count(List.of());
@@ -84,18 +85,19 @@ public final class ProducerMemory {
     /** What is left of each tenant's allowance. One that isn't here has all of it. */
     private final Map<String, Long> allowances = new HashMap<>();
 
-    public ProducerMemory(OwnerState state, TopicMemory memory) {
+    public ProducerMemory(OwnerState state, TopicMemory memory, GrowthRoom growth) {
+        this.growth = growth;
         this.state = state;
         this.memory = memory;
     }
 
     boolean admitsNewcomerTo(Topic topic) {
-        if (state.topicHeapBytes() >= memory.producerLimitBytes()) {
-            return false;
-        }
-        if (topic.hasFewProducers()) {
-            return true;
-        }
+        return state.topicHeapBytes() < memory.producerLimitBytes()
+                && (topic.hasFewProducers() || hasRoomForCrowdOf(topic))
+                && growth.admits(count.prefixes.tenantOf(topic.name()), topic.heapBytesPerProducer());
+    }
+
+    private boolean hasRoomForCrowdOf(Topic topic) {
         String tenant = count.tenantOf(topic);
         long held = count.heldBy(tenant);
         long free = memory.limitBytes() - state.topicHeapBytes();
@@ -104,6 +106,11 @@ public final class ProducerMemory {
         long left = Math.min(whole, Math.max(room, allowances.getOrDefault(tenant, whole)));
         allowances.put(tenant, left);
         return left > 0;
+    }
+
+    /** After a newcomer's first batch has been stored. */
+    void admittedTo(Topic topic) {
+        growth.took(count.prefixes.tenantOf(topic.name()), topic.heapBytesPerProducer());
     }
 
     /** @param bytesBefore the topic's {@link Topic#crowdHeapBytes} before the change */

@@ -65,7 +65,8 @@ final class ReadersTopics {
 
     private boolean isReader(GroupMember member) {
         return member.client().id().equals(reader.clientId())
-                && member.client().host().equals(reader.host());
+                && (member.client().host().equals(reader.host())
+                        || reader.host().equals(Reader.ANY_HOST));
     }
 
     private void visit(Subscriber subscriber) {

@@ -225,6 +225,10 @@ public final class RequestHandler {
         state.log.afterDurable(confirmed, deposed);
     }
 
+    private int mostMirroredBytes() {
+        return state.log.formatLevel() >= FormatLevel.FOURTH ? Append.MAX_MIRRORED_BYTES : Append.MAX_BATCH_BYTES;
+    }
+
     /** @param obstacle unless it is OK, the answer to a batch that would otherwise be stored */
     private Appended store(
             Append append,
@@ -240,11 +244,18 @@ public final class RequestHandler {
             return missing;
         }
         Topic topic = found != null ? found : store.newLife(append.partition());
+        if (topic.isOldButNext(append, nowMillis)
+                && !append.resumes()
+                && state.log.formatLevel() >= FormatLevel.SIXTH) {
+            return store(append.resuming(), found, obstacle, transaction, local);
+        }
         Appended instead = topic.answerWithoutStoring(append);
         if (state.log.isOutOfSpace() && !isRepeat(instead)) {
             return Appended.without(Outcome.DISK_FULL);
         }
-        if (!isRepeat(instead) && append.batch().remaining() > topic.settings().maxMessageBytes()) {
+        long mostBytes =
+                append.isMirrored() ? mostMirroredBytes() : topic.settings().maxMessageBytes();
+        if (!isRepeat(instead) && append.batch().remaining() > mostBytes) {
             return Appended.without(Outcome.TOO_LARGE);
         }
         if (!isRepeat(instead) && !append.hasKeys() && topic.settings().compacts()) {
@@ -260,7 +271,8 @@ public final class RequestHandler {
         if (doubt != null) {
             return doubt;
         }
-        if (instead == null && topic.wouldGainProducer(append) && !memory.admitsNewcomerTo(topic)) {
+        boolean isNewcomer = instead == null && topic.wouldGainProducer(append);
+        if (isNewcomer && !memory.admitsNewcomerTo(topic)) {
             instead = Appended.without(Outcome.TOO_MANY_PRODUCERS);
         }
         if (instead != null) {
@@ -290,6 +302,9 @@ public final class RequestHandler {
         int crowdBefore = topic.crowdHeapBytes();
         Appended appended = add(append, topic, local);
         memory.changed(topic, crowdBefore);
+        if (isNewcomer) {
+            memory.admittedTo(topic);
+        }
         return appended;
     }
 

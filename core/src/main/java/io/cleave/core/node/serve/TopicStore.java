@@ -103,8 +103,8 @@ public final class TopicStore {
         return topic.partition() > 0 && topic.settings().version() < state.firstSettingsVersion();
     }
 
-    long reserveBytes() {
-        return environment.logs().diskUsage().reserveBytes();
+    ReserveShare newReserveShare() {
+        return new ReserveShare(state.log, environment.logs());
     }
 
     boolean hasRoomForTopic() {
@@ -164,9 +164,13 @@ public final class TopicStore {
         return hasRoom ? ChangeRecord.USUAL_ENTRIES : ChangeRecord.FEW_ENTRIES;
     }
 
-    /** For a topic of which only that record has changed, by these entries. Full disks confirm no change that the record would protect. */
+    /** For a topic of which only that record has changed, by these entries. */
     void storeChanges(Topic topic, List<Entry> entries, int maxEntries) {
-        if (state.log.formatLevel() < FormatLevel.SECOND || state.log.isOutOfSpace()) {
+        if (state.log.formatLevel() < FormatLevel.SECOND) {
+            return;
+        }
+        if (state.log.isOutOfSpace()) {
+            state.tenures.keepUnlogged(environment.clock().nanos());
             return;
         }
         // A tombstone may not be in the log yet.

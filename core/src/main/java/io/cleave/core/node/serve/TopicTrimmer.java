@@ -26,19 +26,14 @@ public final class TopicTrimmer {
 
     private static final int TOPICS_PER_PAGE = 2048;
 
-    /** An ordinary topic's new start frees no space, so on full disks an owner spends only one such share on those. */
-    private static final int SHARES_OF_RESERVE = 32;
-
-    /** The writes of one moment share a sync, which can waste a block. */
-    private static final int SYNC_BYTES = 4096;
-
     private final OwnerState state;
     private final RequestHandler handler;
     private final TopicStore store;
     private final Clock clock;
     private final TopicOrdering ordering;
-    private long bytesOnFullDisks;
-    private long wroteAtNanos;
+
+    /** For ordinary topics, whose new starts free no space. */
+    private final ReserveShare share;
 
     public TopicTrimmer(
             OwnerState state, RequestHandler handler, TopicStore store, TopicOrdering ordering, Clock clock) {
@@ -47,6 +42,7 @@ public final class TopicTrimmer {
         this.handler = handler;
         this.clock = clock;
         this.ordering = ordering;
+        share = store.newReserveShare();
     }
 
     public void deleteRecords(
@@ -90,8 +86,7 @@ public final class TopicTrimmer {
     /** For a topic that is served here. On full disks it writes only new starts. */
     public void applyRetention(Topic topic, long nowNanos, long wallMillis) {
         long start = topic.start();
-        bytesOnFullDisks = state.log.isOutOfSpace() ? bytesOnFullDisks : 0;
-        boolean mayWrite = mayTrim(topic) || bytesOnFullDisks < store.reserveBytes() / SHARES_OF_RESERVE;
+        boolean mayWrite = share.allowsWrite() || mayTrim(topic);
         if (mayWrite) {
             state.unfed.enrol(topic);
         }
@@ -102,8 +97,7 @@ public final class TopicTrimmer {
             long loggedBefore = store.bytesLogged();
             store.amend(topic);
             if (!mayTrim(topic)) {
-                bytesOnFullDisks += store.bytesLogged() - loggedBefore + (nowNanos == wroteAtNanos ? 0 : SYNC_BYTES);
-                wroteAtNanos = nowNanos;
+                share.wrote(store.bytesLogged() - loggedBefore, nowNanos);
             }
         }
         state.unfed.letGoIfUnfed(topic);

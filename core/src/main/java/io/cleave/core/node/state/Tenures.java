@@ -27,6 +27,12 @@ public final class Tenures {
 
     private long stampOfLastDrop = -1;
 
+    /** When a change was last noted only in memory, or {@link Tenure#NEVER}. */
+    private long unloggedUntilNanos = Tenure.NEVER;
+
+    /** Whether a replay would now doubt every change up to the log's end. */
+    private boolean isLogInDoubt;
+
     Tenures(OwnerState state) {
         this.state = state;
     }
@@ -72,9 +78,13 @@ public final class Tenures {
         long until = arrivals.subMap(arrivals.floorKey(range.first()), true, range.last(), true).values().stream()
                 .mapToLong(Arrival::unrecordedUntilNanos)
                 .reduce(dropped.untilNanos(), Math::max);
-        return until == Tenure.NEVER || nowNanos - until > ChangeRecord.MEMORY.toNanos()
+        return ageOf(until, nowNanos);
+    }
+
+    private static long ageOf(long untilNanos, long nowNanos) {
+        return untilNanos == Tenure.NEVER || nowNanos - untilNanos > ChangeRecord.MEMORY.toNanos()
                 ? Long.MAX_VALUE
-                : Math.max(0, nowNanos - until);
+                : Math.max(0, nowNanos - untilNanos);
     }
 
     /** For a record that the log still has. The next checkpoint tells of its loss. */
@@ -85,15 +95,30 @@ public final class Tenures {
     /** For one that there is no room to store. */
     public void dropUnlogged(ChangeRecord record, long nowNanos) {
         dropped.add(record);
-        if (stampOfLastDrop != state.log.stamp() && !state.log.isOutOfSpace()) {
+        if (state.log.isOutOfSpace()) {
+            keepUnlogged(nowNanos);
+        } else if (stampOfLastDrop != state.log.stamp()) {
             stampOfLastDrop = state.log.stamp();
             logWhatIsUnrecorded(nowNanos);
         }
     }
 
+    /**
+     * For a note that stays in memory, because clients that keep asking would use up full disks' reserve. An heir must know that it
+     * lacks such notes. It counts from its own replay, so one record tells it of all until the next checkpoint.
+     */
+    public void keepUnlogged(long nowNanos) {
+        unloggedUntilNanos = nowNanos;
+        if (!isLogInDoubt) {
+            logWhatIsUnrecorded(nowNanos);
+            isLogInDoubt = true;
+        }
+    }
+
     /** Every checkpoint begins with it. */
     public void logWhatIsUnrecorded(long nowNanos) {
-        long recordedFor = recordedForNanos(HashRange.ALL, nowNanos);
+        long recordedFor = Math.min(recordedForNanos(HashRange.ALL, nowNanos), ageOf(unloggedUntilNanos, nowNanos));
+        isLogInDoubt = false;
         if (recordedFor != Long.MAX_VALUE && state.log.formatLevel() >= FormatLevel.SECOND) {
             state.log.begin(RecordKind.UNRECORDED).varint(recordedFor);
             state.log.end();

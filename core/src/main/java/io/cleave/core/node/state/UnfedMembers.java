@@ -96,6 +96,12 @@ public final class UnfedMembers {
         }
     }
 
+    /** Null unless the topic has a feed. */
+    public @Nullable UnfedQueue queueOf(Topic topic) {
+        Feed feed = feedOf(topic);
+        return feed == null ? null : feed.queueOf(topic);
+    }
+
     /** For any topic that is served here, before it loses records. */
     public void enrol(Topic topic) {
         Feed feed = topic.end() == 0 ? null : feedOf(topic);

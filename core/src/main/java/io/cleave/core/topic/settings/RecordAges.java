@@ -47,6 +47,12 @@ public final class RecordAges {
         return ages;
     }
 
+    /** About when one owner has found a period to be over, at the latest. */
+    public static long latestEndMs(long periodMs) {
+        long lateMs = periodMs == 0 ? 0 : 3 * Math.max(MIN_STEP_MS, periodMs / SHARES_OF_RETENTION);
+        return periodMs + Math.min(lateMs, Long.MAX_VALUE - periodMs);
+    }
+
     /** Every record before the offset has at least this age. Call it before any counting, and for the youngest records first. */
     public void know(long offset, long ageMs) {
         if (!marks.isEmpty() && marks.get(0).offset() == offset) {

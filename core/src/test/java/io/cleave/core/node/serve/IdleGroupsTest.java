@@ -168,7 +168,14 @@ class IdleGroupsTest implements Clock {
     private GroupRequestHandler newHandler() {
         var environment = new NodeEnvironment(null, null, this, new SplittableRandom(1), null, null, null, null);
         return new GroupRequestHandler(
-                state, environment, AMPLE, new HeldRequests(state, 100), null, group -> {}, () -> {});
+                state,
+                environment,
+                AMPLE,
+                new GrowthRoom(state, environment, AMPLE),
+                new HeldRequests(state, 100),
+                null,
+                group -> {},
+                () -> {});
     }
 
     @Override

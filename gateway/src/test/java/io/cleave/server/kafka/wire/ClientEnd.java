@@ -43,9 +43,15 @@ public final class ClientEnd {
     }
 
     public void send(ApiMessage request, short version) {
+        send(request, version, "");
+    }
+
+    public void send(ApiMessage request, short version, String clientId) {
         ApiKeys key = ApiKeys.forId(request.apiKey());
-        RequestHeaderData header =
-                new RequestHeaderData().setRequestApiKey(key.id).setRequestApiVersion(version);
+        RequestHeaderData header = new RequestHeaderData()
+                .setRequestApiKey(key.id)
+                .setRequestApiVersion(version)
+                .setClientId(clientId);
         ByteBuffer body = RequestUtils.serialize(header, key.requestHeaderVersion(version), request, version);
         channel.writeInbound(Unpooled.buffer().writeInt(body.remaining()).writeBytes(body));
     }

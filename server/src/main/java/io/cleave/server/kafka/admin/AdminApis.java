@@ -23,8 +23,7 @@ public final class AdminApis {
     public AdminApis(
             NodeInfo self, String dataDir, Broker broker, TopicDirectory directory, Logs logs, Supplier<Table> tables) {
         Supplier<SettingRules> rules = () -> SettingRules.of(tables.get());
-        describeConfigs =
-                new DescribeConfigsApi(directory, rules, () -> tables.get().unlistedPrefixes());
+        describeConfigs = new DescribeConfigsApi(directory, rules, tables);
         alterConfigs = new AlterConfigsApi(new SettingsEditor(directory), rules);
         deleteRecords = new DeleteRecordsApi(broker, logs);
         describeCluster = new DescribeClusterApi(self, tables);

@@ -1,6 +1,7 @@
 package io.cleave.server.kafka.admin;
 
 import com.google.common.collect.Lists;
+import io.cleave.core.Bugs;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.ordering.Attempt;
@@ -38,7 +39,8 @@ record DeleteRecordsApi(Broker broker, LogReader logs) {
             done = done.thenCompose(debtNanos -> after(debtNanos, thread))
                     .thenCompose(paid -> delete(request, some, thread));
         }
-        var unused = done.whenComplete((all, failure) -> thread.execute(() -> request.answer(deletions.response())));
+        var unused = done.whenComplete(
+                Bugs.guarded((all, failure) -> thread.execute(() -> request.answer(deletions.response()))));
     }
 
     private static CompletableFuture<Void> after(long nanos, Executor thread) {

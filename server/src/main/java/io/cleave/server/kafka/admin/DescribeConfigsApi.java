@@ -2,9 +2,11 @@ package io.cleave.server.kafka.admin;
 
 import io.cleave.common.ListTags;
 import io.cleave.core.access.Permission;
+import io.cleave.core.lifecycle.Losses;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.table.Table;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.settings.SettingRules;
@@ -33,8 +35,7 @@ import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigType;
 import org.jspecify.annotations.Nullable;
 
 /** Gives topics' settings, and for a broker the defaults of those. Any node answers, by asking the topics' owners. */
-record DescribeConfigsApi(
-        TopicDirectory directory, Supplier<SettingRules> rules, Supplier<List<String>> unlistedPrefixes) {
+record DescribeConfigsApi(TopicDirectory directory, Supplier<SettingRules> rules, Supplier<Table> tables) {
     /** As long as Metadata waits for a failover. */
     private static final Duration TIMEOUT = Duration.ofSeconds(4);
 
@@ -71,9 +72,11 @@ record DescribeConfigsApi(
                 open.add(answer);
             } else if (!resource.resourceName().isEmpty()) {
                 // The empty name asks for what has been altered for all brokers, and nothing can be.
-                answer.describeBroker(unlistedPrefixes.get().stream()
-                        .flatMap(prefix -> request.access().scope().visibleUnder(prefix).stream())
-                        .toList());
+                answer.describeBroker(
+                        Losses.firstSettingsVersion(tables.get()),
+                        tables.get().unlistedPrefixes().stream()
+                                .flatMap(prefix -> request.access().scope().visibleUnder(prefix).stream())
+                                .toList());
             }
         }
         List<TopicOrder> checks = open.stream()
@@ -146,7 +149,7 @@ record DescribeConfigsApi(
             }
         }
 
-        void describeBroker(List<String> unlisted) {
+        void describeBroker(long lastLoss, List<String> unlisted) {
             for (TopicSetting setting : TopicSetting.values()) {
                 add(ConfigMessages.brokerKeyOf(setting), rules.defaultOf(setting), ConfigMessages.typeOf(setting));
             }
@@ -156,6 +159,9 @@ record DescribeConfigsApi(
             add("default.replication.factor", "3", ConfigType.INT.id());
             if (!unlisted.isEmpty()) {
                 add(ListTags.UNLISTED_FAMILIES, String.join(" ", unlisted), ConfigType.STRING.id());
+            }
+            if (lastLoss != 0) {
+                add(ListTags.LAST_LOSS, Long.toString(lastLoss), ConfigType.LONG.id());
             }
             result.configs().forEach(config -> config.setReadOnly(true));
         }

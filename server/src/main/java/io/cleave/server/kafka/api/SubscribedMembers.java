@@ -10,6 +10,7 @@ import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.TopicInfo;
+import io.cleave.server.kafka.clients.Client;
 import io.cleave.server.kafka.common.TopicDirectory;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.listing.TopicLister;
@@ -29,6 +30,10 @@ record SubscribedMembers(TopicLister lister, TopicDirectory directory) {
         Reader reader = new Reader(subscriber.client.host(), subscriber.client.clientId(), subscriber.scope.groups());
         long deadlineNanos = System.nanoTime() + listing.timeout().toNanos();
         return lister.list(listing.excludedButReadBy(reader))
+                // Its group's owner may see it at another address.
+                .thenCompose(page -> page.timedOut() || !page.names().isEmpty() || Client.isDefaultId(reader.clientId())
+                        ? CompletableFuture.completedFuture(page)
+                        : lister.list(listing.excludedButReadBy(reader.atAnyHost())))
                 .thenCompose(page -> page.timedOut()
                         ? CompletableFuture.completedFuture(Optional.empty())
                         : lookUp(page.names(), subscriber.scope, deadlineNanos));

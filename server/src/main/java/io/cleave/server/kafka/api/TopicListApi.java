@@ -20,6 +20,7 @@ import io.cleave.server.kafka.wire.ShownLeaders;
 import io.cleave.server.listing.TopicLister;
 import io.cleave.server.util.IntervalLimiter;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -284,11 +285,15 @@ public final class TopicListApi {
             }
             if (asker == null) {
                 finishListing();
-            } else if (!query.excluded().isEmpty() && asker.client().dropsTopicsThatAListLacks()) {
+            } else if (needsLookup(asker)) {
                 addSubscribedMembers(asker);
             } else {
                 answerWhenThereIsRoom(asker, List.of());
             }
+        }
+
+        private boolean needsLookup(KafkaRequest asker) {
+            return !query.excluded().isEmpty() && asker.client().dropsTopicsThatAListLacks();
         }
 
         /** As late as can be, since the client may have joined its group while it waited. */
@@ -305,9 +310,11 @@ public final class TopicListApi {
                         if (found.isPresent()) {
                             answerWhenThereIsRoom(asker, found.get());
                         } else {
-                            askers.add(asker);
-                            putOff(askers, "an owner hasn't answered in time");
-                            finishListing();
+                            // Each further lookup would wait for that owner again.
+                            Queue<KafkaRequest> later = new ArrayDeque<>(List.of(asker));
+                            askers.removeIf(other -> needsLookup(other) && later.add(other));
+                            putOff(later, "an owner hasn't answered in time");
+                            next();
                         }
                     }))
                     .exceptionally(Bugs::report);

@@ -3,6 +3,7 @@ package io.cleave.server.kafka.clients;
 import io.cleave.core.Release;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
@@ -34,6 +35,8 @@ public final class Client {
         }
     }
 
+    private static final Pattern DEFAULT_ID_OF_KAFKA_PYTHON = Pattern.compile("kafka-python-[0-9.]+");
+
     private final ClientKind shown;
     private final ApiKeys request;
     private final short version;
@@ -57,6 +60,12 @@ public final class Client {
     /** It shows its caller a refused admin call, but connects again by itself if it is closed between two calls. */
     public boolean isAdminThatReconnectsQuietly() {
         return isLibrdkafka() && shown.onlyAdministers;
+    }
+
+    /** NOT_CONTROLLER doesn't make it look again. A connection that has carried records or a member's requests has more to lose. */
+    public boolean keepsItsControllerUntilHangUp() {
+        return (isLibrdkafka() || (shown.software == Software.UNKNOWN && !shown.namesKafkaPython))
+                && shown.onlyAdministers;
     }
 
     /** Other clients follow a node to its new address, and mind a lost connection more. */
@@ -104,6 +113,9 @@ public final class Client {
 
     /** On the I/O thread, for a batch without sequence numbers. */
     public void notePlainBatch(long ringVersion) {
+        if (!shown.hasSentPlainBatch) {
+            shown.hasSentPlainBatch = true;
+        }
         if (shown.leaderChanges.isEmpty() && mayOvertakeItsBatches()) {
             shown.leaderChanges = Optional.of(new LeaderChanges(ringVersion));
         }
@@ -117,6 +129,11 @@ public final class Client {
         return shown.software == Software.UNKNOWN || (isLibrdkafka() && (shown.producer || shown.onlyAdministers));
     }
 
+    /** As kafka-python by default. Java and librdkafka would send a dropped batch again, behind the same later ones. */
+    public boolean mayNeverRepeatItsPlainBatches() {
+        return shown.hasSentPlainBatch && !isLibrdkafka();
+    }
+
     /** Empty unless it has {@link #leaderChanges}. */
     public Optional<RefusedBatches> refusedBatches() {
         return shown.leaderChanges.map(present -> shown.refusedBatches);
@@ -125,6 +142,10 @@ public final class Client {
     /** Empty unless it may send to a new leader ahead of batches that the former one has yet to refuse. */
     public Optional<LeaderChanges> leaderChanges() {
         return shown.leaderChanges;
+    }
+
+    public WithheldLeaders withheldLeaders() {
+        return shown.withheldLeaders;
     }
 
     // Fetches
@@ -164,9 +185,19 @@ public final class Client {
         return shown.software == Software.CLEAVE || (shown.producer && (isJava() || isLibrdkafka()));
     }
 
-    /** Its consumer gives up a topic that it has named, and its position there, if a list of all topics lacks it. */
+    /**
+     * Its consumer gives up a topic that it has named, and its position there, if a list of all topics lacks it. Kafka Streams with a
+     * pattern gives up its own internal topics.
+     */
     public boolean dropsTopicsThatAListLacks() {
-        return mayBeLibrdkafka() && !shown.namesKafkaPython && !isNoConsumer();
+        return !isNoConsumer() && (mayBeLibrdkafka() || mayBeKafkaPython() || isStreamThread());
+    }
+
+    /** Among the clients that {@link #dropsTopicsThatAListLacks}, unrelated ones share it. */
+    public static boolean isDefaultId(String clientId) {
+        return clientId.isEmpty()
+                || clientId.equals("rdkafka")
+                || DEFAULT_ID_OF_KAFKA_PYTHON.matcher(clientId).matches();
     }
 
     /** After three of them its consumer waits for the next periodic refresh, which is minutes away. */
@@ -176,9 +207,12 @@ public final class Client {
 
     /** Once it has had metadata, it never returns to its bootstrap list. It keeps a connection whose broker changes its address. */
     public boolean asksOnlyListedBrokers() {
-        return request == ApiKeys.METADATA
-                && (shown.namesKafkaPython
-                        || (shown.software == Software.UNNAMED && version <= 1 && !looksLikeSarama()));
+        return request == ApiKeys.METADATA && mayBeKafkaPython();
+    }
+
+    /** kafka-python's producer begins with a list of all topics, and may ask for nothing else for minutes. Only its default id shows it. */
+    public boolean listsTopicsButNeverGroups() {
+        return asksOnlyListedBrokers() && clientId.get().startsWith("kafka-python-producer-");
     }
 
     /** When a broker's address changes, it loses the earlier one even from its bootstrap list. */
@@ -186,9 +220,12 @@ public final class Client {
         return isLibrdkafka() || (shown.software == Software.UNKNOWN && !shown.namesKafkaPython);
     }
 
-    /** It goes on dialling its group's last coordinator, even a dead one, unless metadata gives that a new address. */
+    /**
+     * It goes on dialling its group's last coordinator, even a dead one, unless metadata gives that a new address. aiokafka, which greets
+     * in version 0, would stay at that address for good.
+     */
     public boolean needsEvictedNodesListed() {
-        return mayKnowStandIns() && looksLikeSarama();
+        return mayKnowStandIns() && looksLikeSarama() && !shown.hasOldestGreeting;
     }
 
     /** Whether another of its connections may be one that {@link #needsEvictedNodesListed}. */
@@ -272,6 +309,16 @@ public final class Client {
         return isLibrdkafka()
                 || shown.software == Software.UNKNOWN
                 || (shown.software == Software.UNNAMED && shown.hasOldestGreeting);
+    }
+
+    /** Only for a request for metadata. Release 2.0 names no software, and greets on its first connection alone. */
+    private boolean mayBeKafkaPython() {
+        return shown.namesKafkaPython || (shown.software == Software.UNNAMED && version <= 1 && !looksLikeSarama());
+    }
+
+    /** Streams puts this into every id of its consumers. */
+    private boolean isStreamThread() {
+        return isJava() && clientId.get().contains("-StreamThread-");
     }
 
     /** No release of Sarama combines these versions. */

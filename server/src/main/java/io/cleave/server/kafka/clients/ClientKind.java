@@ -8,6 +8,11 @@ import org.apache.kafka.common.protocol.ApiKeys;
 
 /** What a connection has shown of its client. The I/O thread takes the notes, and any thread may ask {@link Client}. */
 public final class ClientKind {
+    /** What a client's ApiVersions has shown before its login. */
+    public record Greeted(String software, boolean inOldestVersion) {
+        public static final Greeted NOT_AT_ALL = new Greeted("", false);
+    }
+
     /** ApiVersions, SaslHandshake and SaslAuthenticate. */
     private static final int REQUESTS_OF_A_LOGIN = 3;
 
@@ -35,7 +40,9 @@ public final class ClientKind {
     volatile short offsetFetchVersion = -1;
     volatile boolean producer;
     volatile Optional<LeaderChanges> leaderChanges = Optional.empty();
+    volatile boolean hasSentPlainBatch;
     final RefusedBatches refusedBatches = new RefusedBatches();
+    final WithheldLeaders withheldLeaders = new WithheldLeaders();
     volatile boolean onlyAdministers = true;
     volatile boolean endFollowsAnAddition;
     volatile OptionalLong reconnectedAtNanos = OptionalLong.empty();
@@ -53,7 +60,8 @@ public final class ClientKind {
         }
     }
 
-    public void noteLogin() {
+    public void noteLogin(Greeted greeted) {
+        hasOldestGreeting = greeted.inOldestVersion;
         firstCorrelationId += REQUESTS_OF_A_LOGIN;
     }
 

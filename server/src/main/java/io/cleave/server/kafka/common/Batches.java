@@ -79,6 +79,11 @@ public final class Batches {
         return ByteBuffer.allocate(RECORDS).put(0, batch, 0, RECORDS);
     }
 
+    /** The same, with another codec, by Kafka's number for it. */
+    public static ByteBuffer headerOf(ByteBuffer batch, int codec) {
+        return headerOf(batch).putShort(ATTRIBUTES, (short) ((batch.getShort(ATTRIBUTES) & ~CODEC_BITS) | codec));
+    }
+
     /** The batch's header as it is, followed by other records in its compression. */
     public static ByteBuffer withRecords(ByteBuffer batch, ByteBuffer records) {
         return withRecords(batch, records, Compression.of(codecOf(batch)).build());

@@ -82,9 +82,7 @@ public final class KafkaBatchFormat implements BatchFormat {
 
     @Override
     public ByteBuffer recoded(ByteBuffer batch, int codec) {
-        ByteBuffer header = Batches.headerOf(batch.slice());
-        header.putShort(
-                Batches.ATTRIBUTES, (short) ((header.getShort(Batches.ATTRIBUTES) & ~Batches.CODEC_BITS) | codec));
+        ByteBuffer header = Batches.headerOf(batch.slice(), codec);
         ByteBuffer records = Objects.requireNonNull(Batches.records(batch.slice(), Batches.MAX_INFLATED_BYTES));
         return Batches.sealed(Batches.withRecords(header, records));
     }

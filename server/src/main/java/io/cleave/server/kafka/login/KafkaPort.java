@@ -22,8 +22,11 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -42,6 +45,7 @@ public final class KafkaPort implements AutoCloseable {
     private final AuditLog audit;
     private final Supplier<ConnectionHandler> conversations;
     private final EventLoopGroup threads;
+    private final ChannelGroup sockets = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final AtomicInteger connections = new AtomicInteger();
     private final PendingChannels unauthenticated;
     private final IntervalLimiter refusalWarnings = new IntervalLimiter(Duration.ofSeconds(1));
@@ -92,6 +96,12 @@ public final class KafkaPort implements AutoCloseable {
             throw new IllegalStateException(
                     "can't listen for clients on " + address + ": " + bound.cause(), bound.cause());
         }
+        sockets.add(bound.channel());
+    }
+
+    /** Closes every connection too. It may listen again afterwards. */
+    public void stopListening() {
+        sockets.close().awaitUninterruptibly(2, TimeUnit.SECONDS);
     }
 
     /** Whether it has lately been too full for a new client. */
@@ -121,6 +131,7 @@ public final class KafkaPort implements AutoCloseable {
             refuse(channel);
             return;
         }
+        sockets.add(channel);
         // A conversation must begin before the client gets any answer, even the authenticator's.
         ConnectionHandler handler = conversations.get();
         if (security.isEmpty()) {
@@ -155,7 +166,7 @@ public final class KafkaPort implements AutoCloseable {
                     .addLast(new SlicedWrites())
                     .addLast(
                             security.isPresent()
-                                    ? connection.afterLogin(SaslAuthenticator.softwareOf(channel))
+                                    ? connection.afterLogin(SaslAuthenticator.greetingOf(channel))
                                     : connection);
         }
     }

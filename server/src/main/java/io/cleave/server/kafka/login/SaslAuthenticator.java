@@ -5,6 +5,7 @@ import io.cleave.core.Bugs;
 import io.cleave.core.access.Scope;
 import io.cleave.server.audit.AuditEvent;
 import io.cleave.server.audit.AuditLog;
+import io.cleave.server.kafka.clients.ClientKind.Greeted;
 import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.BoundedReader;
 import io.cleave.server.kafka.wire.Connection;
@@ -53,7 +54,7 @@ import org.slf4j.LoggerFactory;
 public final class SaslAuthenticator extends ByteToMessageDecoder {
     private static final Logger LOG = LoggerFactory.getLogger(SaslAuthenticator.class);
     private static final IntervalLimiter COMPLAINTS = new IntervalLimiter(Duration.ofSeconds(10));
-    private static final AttributeKey<String> SOFTWARE = AttributeKey.valueOf("client software");
+    private static final AttributeKey<Greeted> GREETED = AttributeKey.valueOf("client greeting");
     private static final String PLAIN = "PLAIN";
     private static final int MAX_REQUEST_BYTES = 4096;
     private static final int MAX_REQUESTS = 5;
@@ -88,9 +89,9 @@ public final class SaslAuthenticator extends ByteToMessageDecoder {
         this.authenticated = authenticated;
     }
 
-    /** What the client called itself before it showed its token, or nothing. It doesn't say so again. */
-    public static String softwareOf(Channel channel) {
-        return Objects.requireNonNullElse(channel.attr(SOFTWARE).get(), "");
+    /** How the client greeted before it showed its token. Most don't greet again. */
+    public static Greeted greetingOf(Channel channel) {
+        return Objects.requireNonNullElse(channel.attr(GREETED).get(), Greeted.NOT_AT_ALL);
     }
 
     @Override
@@ -165,7 +166,7 @@ public final class SaslAuthenticator extends ByteToMessageDecoder {
             return;
         }
         ApiVersionsRequestData asked = new ApiVersionsRequestData(body, header.requestApiVersion());
-        context.channel().attr(SOFTWARE).set(asked.clientSoftwareName());
+        context.channel().attr(GREETED).set(new Greeted(asked.clientSoftwareName(), header.requestApiVersion() == 0));
         if (asked.unknownTaggedFields().stream().anyMatch(field -> field.tag() == Tags.REVOKED_TOKENS)) {
             byte[] digests = String.join("\n", authenticator.revokedDigests()).getBytes(StandardCharsets.UTF_8);
             versions.unknownTaggedFields().add(new RawTaggedField(Tags.REVOKED_TOKENS, digests));
@@ -174,6 +175,11 @@ public final class SaslAuthenticator extends ByteToMessageDecoder {
     }
 
     private void agree(ChannelHandlerContext context, RequestHeaderData header, String mechanism) {
+        if (!authenticator.canJudge()) {
+            state = State.DONE;
+            context.close();
+            return;
+        }
         SaslHandshakeResponseData response = new SaslHandshakeResponseData().setMechanisms(List.of(PLAIN));
         if (mechanism.equals(PLAIN)) {
             state = header.requestApiVersion() == 0 ? State.BARE_PROOF_NEXT : State.MECHANISM_AGREED;

@@ -1,5 +1,7 @@
 package io.cleave.server.kafka.moves;
 
+import com.google.common.hash.Hashing;
+import io.cleave.core.Bugs;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.ring.Address;
@@ -12,6 +14,7 @@ import io.cleave.core.table.Partition;
 import io.cleave.core.table.RecentMoves;
 import io.cleave.core.table.RecentMoves.Move;
 import io.cleave.core.table.Table;
+import io.cleave.server.kafka.clients.WithheldLeaders;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.ShownLeaders;
 import io.cleave.server.peer.OwnerCalls;
@@ -40,10 +43,24 @@ public final class NewLeaders {
     /** The same for an evicted node that still takes connections, and so has left those of its clients open. */
     private static final Duration LONGEST_FREEZE = Duration.ofSeconds(10);
 
+    /** Refusals that come so long after a client was told of no leader are those of others with its host and id. */
+    private static final Duration LONGEST_RETURN = Duration.ofSeconds(10);
+
     /** Longer than a node holds either question. */
     private static final Duration TIMEOUT = Duration.ofMillis(400);
 
     private static final int NODES_ASKED = 64;
+
+    /** @param isPlain its connection has carried batches without sequence numbers */
+    private record Asker(long client, boolean isPlain, long question, WithheldLeaders told) {
+        Asker(KafkaRequest request) {
+            this(
+                    PlainProducers.clientOf(request),
+                    request.client().leaderChanges().isPresent(),
+                    Hashing.murmur3_128().hashBytes(request.body().buffer()).asLong(),
+                    request.client().withheldLeaders());
+        }
+    }
 
     private final Network network;
     private final Supplier<Table> tables;
@@ -86,7 +103,10 @@ public final class NewLeaders {
 
     public void receive(Address from, Directory message) {
         if (message instanceof Directory.AskRefusals question) {
-            var unused = producers.answer(question).thenAccept(answer -> network.send(from, answer));
+            var unused = producers
+                    .answer(question)
+                    .thenAccept(answer -> network.send(from, answer))
+                    .exceptionally(Bugs::report);
         } else if (message instanceof Directory.Refusals answer) {
             formerOwners.answered(answer.id(), answer);
         } else if (message instanceof Directory.Ends answer) {
@@ -98,8 +118,7 @@ public final class NewLeaders {
     public CompletableFuture<?> findFor(KafkaRequest request) {
         Table table = tables.get();
         List<Move> recent = moves.at(nanos.getAsLong());
-        long client = PlainProducers.clientOf(request);
-        boolean isPlain = request.client().leaderChanges().isPresent();
+        Asker asker = new Asker(request);
         Function<Move, Partition> now = move -> table.partitionOf(move.range().first());
         // A former owner begins to refuse only when the new one is about to serve, so it is asked second.
         return askEach(
@@ -110,13 +129,15 @@ public final class NewLeaders {
                                 recent.stream(),
                                 Move::from,
                                 (node, own) -> node.live()
-                                        ? stillLeaving(node, own, client, LONGEST_DOUBT)
-                                        : stillFrozen(node, own, client, isPlain))
-                        .thenApply(leaving -> Stream.concat(arriving, leaving)
-                                .map(Move::range)
-                                .distinct()
-                                .toList()))
-                .thenAccept(withheld -> request.show(new ShownLeaders(request.home(), withheld)));
+                                        ? stillLeaving(node, own, asker, LONGEST_DOUBT)
+                                        : stillFrozen(node, own, asker))
+                        .thenApply(leaving -> Stream.concat(arriving, leaving).toList()))
+                .thenAccept(withheld -> {
+                    withheld.forEach(move -> asker.told.note(asker.question, move, nanos.getAsLong()));
+                    request.show(new ShownLeaders(
+                            request.home(),
+                            withheld.stream().map(Move::range).distinct().toList()));
+                });
     }
 
     /** The nodes of the newest moves are asked. */
@@ -136,25 +157,30 @@ public final class NewLeaders {
     }
 
     /** A failover is held up only for a connection that has itself carried such batches. */
-    private CompletableFuture<List<Move>> stillFrozen(Member evicted, List<Move> own, long client, boolean isPlain) {
+    private CompletableFuture<List<Move>> stillFrozen(Member evicted, List<Move> own, Asker asker) {
         CompletableFuture<List<Move>> none = CompletableFuture.completedFuture(List.of());
-        if (!isPlain || !isYounger(own.get(0), LONGEST_FREEZE)) {
+        if (!asker.isPlain || !isYounger(own.get(0), LONGEST_FREEZE)) {
             return none;
         }
         return connects.apply(evicted)
                 .completeOnTimeout(false, timeout.get().toNanos(), TimeUnit.NANOSECONDS)
-                .thenCompose(isThere -> isThere ? stillLeaving(evicted, own, client, LONGEST_FREEZE) : none);
+                .thenCompose(isThere -> isThere ? stillLeaving(evicted, own, asker, LONGEST_FREEZE) : none);
     }
 
-    private CompletableFuture<List<Move>> stillLeaving(Member former, List<Move> own, long client, Duration doubt) {
+    private CompletableFuture<List<Move>> stillLeaving(Member former, List<Move> own, Asker asker, Duration doubt) {
         List<HashRange> ranges = own.stream().map(Move::range).distinct().toList();
         return formerOwners
-                .ask(former, id -> new Directory.AskRefusals(id, client, ranges), timeout.get())
+                .ask(former, id -> new Directory.AskRefusals(id, asker.client, ranges), timeout.get())
                 .thenApply(answer -> answer.orElse(new Directory.Refusals(0, List.of(), true)))
                 .thenApply(refusals -> own.stream()
-                        .filter(move -> refusals.recent().contains(move.range())
+                        .filter(move -> (refusals.recent().contains(move.range())
+                                        && (refusals.isBehind() || mayAwaitRefusals(asker, move)))
                                 || (refusals.isBehind() && isYounger(move, doubt)))
                         .toList());
+    }
+
+    private boolean mayAwaitRefusals(Asker asker, Move move) {
+        return !asker.told.wasToldBy(asker.question, move, nanos.getAsLong() - LONGEST_RETURN.toNanos());
     }
 
     /** A node that serves a range says of any hash in it whether there is such a topic. */

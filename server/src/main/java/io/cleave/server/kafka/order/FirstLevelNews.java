@@ -1,6 +1,7 @@
 package io.cleave.server.kafka.order;
 
 import com.google.common.collect.Lists;
+import io.cleave.core.Bugs;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.ring.Address;
@@ -147,11 +148,13 @@ public final class FirstLevelNews {
     }
 
     private synchronized void welcome(Member node) {
-        var unused = tell(node, List.copyOf(guests.values())).thenAccept(heard -> {
-            if (!heard) {
-                welcome(node);
-            }
-        });
+        var unused = tell(node, List.copyOf(guests.values()))
+                .thenAccept(heard -> {
+                    if (!heard) {
+                        welcome(node);
+                    }
+                })
+                .exceptionally(Bugs::report);
     }
 
     private synchronized Guest keepIfYoungest(Guest guest) {

@@ -3,12 +3,14 @@ package io.cleave.server.kafka.order;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.cleave.common.Tags;
+import io.cleave.core.Bugs;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.ordering.Attempt;
 import io.cleave.core.ordering.ClientConnection;
 import io.cleave.core.ordering.ClientConnection.Route;
 import io.cleave.server.audit.AuditLog;
 import io.cleave.server.kafka.wire.Api;
+import io.cleave.server.kafka.wire.Backlog;
 import io.cleave.server.kafka.wire.ChangeClaim;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.Ordering;
@@ -37,6 +39,7 @@ public final class Sender {
     private @Nullable GatewayClient gatewayClient;
     private String token = "";
     private boolean isListed;
+    private boolean produces;
 
     Sender(Senders all, long number) {
         this.all = all;
@@ -86,6 +89,9 @@ public final class Sender {
         if (isListed) {
             all.admins.remove(number);
         }
+        if (produces) {
+            all.plainSenders.remove(number);
+        }
         if (gatewayClient != null) {
             all.ended(this, gatewayClient.id);
         }
@@ -97,6 +103,10 @@ public final class Sender {
         if (retirable != null) {
             isListed = true;
             all.admins.add(number, clientOf(request), retirable);
+        }
+        if (!produces && request.api() == Api.PRODUCE) {
+            produces = true;
+            all.plainSenders.add(number, new Backlog(request));
         }
         if (!request.api().ordering().takesClaim()) {
             return;
@@ -131,7 +141,8 @@ public final class Sender {
         CompletableFuture<Boolean> told = new CompletableFuture<>();
         request.on(queryThread, () -> {
             var unused = news.tell(new FirstLevelSubjects(request, key), connection, beganBy)
-                    .thenAccept(told::complete);
+                    .thenAccept(told::complete)
+                    .exceptionally(Bugs::report);
         });
         request.inTurnAfter(told, isHeard -> {
             if (isHeard) {

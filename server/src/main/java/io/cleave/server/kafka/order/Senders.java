@@ -19,6 +19,7 @@ public final class Senders {
     final UpgradeHold hold = new UpgradeHold();
     final long server = ThreadLocalRandom.current().nextLong();
     final IdleAdmins admins = new IdleAdmins();
+    final PlainSenders plainSenders = new PlainSenders();
 
     private final AtomicLong connections = new AtomicLong();
 
@@ -39,6 +40,7 @@ public final class Senders {
             ringAtEviction = ringVersion;
         }
         admins.retireAll();
+        plainSenders.closeAll();
     }
 
     public void tableChanged(Table table) {

@@ -32,6 +32,14 @@ public final class BatchChecker {
             Errors.MESSAGE_TOO_LARGE,
             "a batch may decompress to %d bytes at most, and a request to %d or 16 times its size"
                     .formatted(Batches.MAX_INFLATED_BYTES, MAX_INFLATED_BYTES_PER_REQUEST));
+    private static final Refusal FITS_NO_CODEC = new Refusal(
+            Errors.MESSAGE_TOO_LARGE,
+            "a mirrored record must fit %d bytes in some codec".formatted(Append.MAX_MIRRORED_BYTES));
+
+    /** MirrorMaker would give up for good if it were told that a batch of one record is too large. */
+    private static final Refusal SEND_IT_AGAIN = new Refusal(
+            Errors.NOT_ENOUGH_REPLICAS, "the request's other batches decompress to too much; nothing was stored");
+
     private static final Refusal OLD_FORMAT =
             new Refusal(Errors.UNSUPPORTED_FOR_MESSAGE_FORMAT, "only record format 2 is supported");
     private static final Refusal NOT_ONE_BATCH =
@@ -50,6 +58,7 @@ public final class BatchChecker {
     private final boolean digests;
     private final List<Append> accepted;
     private int inflatableBytes;
+    private int grownBytes;
 
     /** By place among the accepted batches, for the compressed ones. */
     private @Nullable Map<Integer, Integer> savedBytes;
@@ -71,6 +80,11 @@ public final class BatchChecker {
         return accepted;
     }
 
+    /** What {@link Repacking} has added to the accepted batches. */
+    int grownBytes() {
+        return grownBytes;
+    }
+
     /** The bytes that compression saves in that batch. They are given only once, so that they are charged only once. */
     int takeSavedBytes(int acceptedIndex) {
         return savedBytes == null ? 0 : Objects.requireNonNullElse(savedBytes.remove(acceptedIndex), 0);
@@ -83,35 +97,59 @@ public final class BatchChecker {
 
     /** Adds a sound batch to the accepted ones, or says what is wrong with it. */
     public @Nullable Refusal check(PartitionRef partition, boolean createsTopic, ByteBuffer batch) {
-        return check(partition, createsTopic, null, batch);
+        return check(partition, createsTopic, null, ProducerKind.OTHER, batch);
     }
 
     /** @param transaction null unless the batch is transactional */
     @Nullable
     Refusal check(
-            PartitionRef partition, boolean createsTopic, @Nullable ProducerTransaction transaction, ByteBuffer batch) {
-        Refusal refusal = checkHeader(batch);
+            PartitionRef partition,
+            boolean createsTopic,
+            @Nullable ProducerTransaction transaction,
+            ProducerKind kind,
+            ByteBuffer batch) {
+        Refusal refusal = batch.limit() > kind.mostBytesOf(batch) ? TOO_LARGE : checkHeader(batch);
         if (refusal != null) {
             return refusal;
         }
         if (Batches.isTransactional(batch) && (transaction == null || !Batches.isIdempotent(batch))) {
             return NO_TRANSACTION;
         }
+        boolean isMirrored = kind == ProducerKind.MIRROR;
+        headers.beginBatchOf(isMirrored ? Append.MAX_MIRRORED_BYTES : batch.limit());
         try {
+            boolean isShortOfAllowance = inflatableBytes < Batches.MAX_INFLATED_BYTES;
             ByteBuffer records = inflate(batch);
             if (records == null) {
+                return isMirrored && isShortOfAllowance ? SEND_IT_AGAIN : INFLATES_TOO_FAR;
+            }
+            if (records.limit() > Batches.MAX_INFLATED_BYTES) {
                 return INFLATES_TOO_FAR;
             }
             CompressedFrames.requireOne(batch, records);
             int saved = Batches.RECORDS + records.remaining() - batch.limit();
-            accepted.add(describe(partition, createsTopic, transaction, batch, records));
+            Append append = describe(partition, createsTopic, transaction, batch, records);
+            if (isMirrored) {
+                if (headers.leastBytes() > batch.limit() && grownBytes >= Append.MAX_MIRRORED_BYTES) {
+                    return SEND_IT_AGAIN;
+                }
+                ByteBuffer fitted = Repacking.fitted(batch, records, headers.leastBytes());
+                if (fitted == null) {
+                    return FITS_NO_CODEC;
+                }
+                grownBytes += Math.max(0, fitted.limit() - batch.limit());
+                append = append.withKeys().mirrored().packedAs(fitted);
+            }
+            accepted.add(append);
             if (saved > 0 && Batches.isCompressed(batch)) {
                 savedBytes = savedBytes == null ? new HashMap<>() : savedBytes;
                 savedBytes.put(accepted.size() - 1, saved);
             }
             return null;
         } catch (MalformedException e) {
-            return new Refusal(Errors.INVALID_RECORD, String.valueOf(e.getMessage()));
+            // With this error MirrorMaker divides the batch.
+            Errors error = isMirrored && headers.isExceeded() ? Errors.MESSAGE_TOO_LARGE : Errors.INVALID_RECORD;
+            return new Refusal(error, String.valueOf(e.getMessage()));
         } catch (RuntimeException e) {
             return new Refusal(Errors.INVALID_RECORD, "the records can't be read: " + e);
         }
@@ -119,9 +157,6 @@ public final class BatchChecker {
 
     private @Nullable Refusal checkHeader(ByteBuffer batch) {
         int size = batch.limit();
-        if (size > Append.MAX_BATCH_BYTES) {
-            return TOO_LARGE;
-        }
         if (size > Batches.MAGIC && batch.get(Batches.MAGIC) != RecordBatch.MAGIC_VALUE_V2) {
             return OLD_FORMAT;
         }
@@ -166,7 +201,6 @@ public final class BatchChecker {
         long maxTimestamp = RecordBatch.NO_TIMESTAMP;
         CRC32C contents = digests && Batches.isIdempotent(batch) ? new CRC32C() : null;
         boolean hasKeys = true;
-        headers.beginBatchOf(batch.limit());
         for (int i = 0; i < count; i++) {
             Batches.require(records.hasRemaining(), "the batch has fewer records than it says");
             int at = records.position();

@@ -19,17 +19,28 @@ final class HeaderLimit implements IntConsumer {
                     .formatted(MAX_IN_A_BATCH, BYTES_OF_AN_EMPTY_ONE, FREE_IN_A_RECORD);
 
     private long left;
-    private long furtherLeft;
+    private long further;
+    private int storedBytes;
 
     void beginBatchOf(int storedBytes) {
         left = MAX_IN_A_BATCH;
-        furtherLeft = storedBytes / BYTES_OF_AN_EMPTY_ONE;
+        further = 0;
+        this.storedBytes = storedBytes;
+    }
+
+    /** For the headers so far. */
+    int leastBytes() {
+        return (int) Math.min(Integer.MAX_VALUE, further * BYTES_OF_AN_EMPTY_ONE);
+    }
+
+    boolean isExceeded() {
+        return left < 0 || leastBytes() > storedBytes;
     }
 
     @Override
     public void accept(int ofOneRecord) {
         left -= ofOneRecord;
-        furtherLeft -= Math.max(0, ofOneRecord - FREE_IN_A_RECORD);
-        Batches.require(left >= 0 && furtherLeft >= 0, TOO_MANY);
+        further += Math.max(0, ofOneRecord - FREE_IN_A_RECORD);
+        Batches.require(!isExceeded(), TOO_MANY);
     }
 }

@@ -104,7 +104,7 @@ public final class ProduceApi {
 
     private void start(KafkaRequest request, ProduceRequest asked, TopicAuthorizer.@Nullable Decisions decisions) {
         Production production = new Production(request, asked, decisions);
-        if (hasCompression(asked) || SlicedAppends.areNeededFor(request)) {
+        if (isCostlyToCheck(asked) || SlicedAppends.areNeededFor(request)) {
             request.inTurnOn(inflaters.apply(request.access().principalName()), () -> {
                 // A producer that wants no answer may well hang up at once.
                 if (asked.acks() != 0 && request.hasLostItsClient()) {
@@ -127,10 +127,11 @@ public final class ProduceApi {
         return partitions;
     }
 
-    private static boolean hasCompression(ProduceRequest asked) {
+    private static boolean isCostlyToCheck(ProduceRequest asked) {
         for (TopicProduceData topic : asked.topics()) {
             for (PartitionProduceData partition : topic.partitionData()) {
-                if (Batches.isCompressed(batchOf(partition))) {
+                ByteBuffer batch = batchOf(partition);
+                if (Batches.isCompressed(batch) || batch.limit() > Append.MAX_MIRRORED_BYTES) {
                     return true;
                 }
             }
@@ -209,6 +210,11 @@ public final class ProduceApi {
         }
 
         private void submit(ProduceRequest asked) {
+            if (checker.grownBytes() > 0) {
+                // The request's own size has paid for none of this.
+                request.memory().keepPartOfResponse(checker.grownBytes());
+                request.access().principal().chargeWritten(checker.grownBytes());
+            }
             Relayed.Ticket ticket = asked.relayTicket();
             if (awaited.isEmpty()) {
                 answerAsOwner(List.of());
@@ -230,8 +236,6 @@ public final class ProduceApi {
             for (int i = 0; i < appends.size(); i++) {
                 if (kinds.get(i).resumes() && resumptions.mayResume(appends.get(i), request.arrivedAtNanos())) {
                     appends.set(i, appends.get(i).resuming());
-                } else if (kinds.get(i) == ProducerKind.MIRROR) {
-                    appends.set(i, appends.get(i).withKeys().mirrored());
                 }
             }
             return appends;
@@ -300,6 +304,7 @@ public final class ProduceApi {
         }
 
         private void check(int place, PartitionRef partition, PartitionProduceData data) {
+            ProducerKind kind = request.tags().isFromGateway() ? ProducerKind.taggedOn(data) : clientsKind;
             Refusal refusal = Math.abs(acks) > 1
                     ? BAD_ACKS
                     : decisions == null ? Refusal.of(partition) : decisions.refusalOf(partition);
@@ -316,7 +321,7 @@ public final class ProduceApi {
                 ByteBuffer batch = batchOf(data);
                 ProducerTransaction named = Batches.isTransactional(batch) && !isRelayed ? transactionOf(data) : null;
                 refusal = named == null || request.access().may(Permission.USE_TRANSACTIONAL_ID, named.id())
-                        ? checker.check(partition, createsTopic, named, batch)
+                        ? checker.check(partition, createsTopic, named, kind, batch)
                         : NOT_ITS_ID;
             }
             if (refusal == null) {
@@ -325,7 +330,7 @@ public final class ProduceApi {
                     // By the time of its answer, the connection could have begun hundreds more.
                     request.access().principal().chargeWritten(checker.takeSavedBytes(awaited.size() - 1));
                 }
-                kinds.add(request.tags().isFromGateway() ? ProducerKind.taggedOn(data) : clientsKind);
+                kinds.add(kind);
             } else {
                 refuse(place, refusal);
             }

@@ -1,7 +1,10 @@
 package io.cleave.server.kafka.produce;
 
 import io.cleave.common.Tags;
+import io.cleave.core.topic.Append;
+import io.cleave.server.kafka.common.Batches;
 import io.cleave.server.kafka.wire.KafkaRequest;
+import java.nio.ByteBuffer;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.protocol.types.RawTaggedField;
 
@@ -12,7 +15,7 @@ public enum ProducerKind {
     RESUMING(1),
     /** It resumes too. See {@link RebatchedRetries}. */
     SARAMA(2),
-    /** MirrorMaker. A compacted topic takes its records without keys, and any topic those with far timestamps, since the original may have kept such. */
+    /** MirrorMaker. A compacted topic takes its records without keys, and any topic those with far timestamps or over its own limit of size, since the original may have kept such. */
     MIRROR(3);
 
     private static final ProducerKind[] ALL = values();
@@ -35,6 +38,14 @@ public enum ProducerKind {
             return MIRROR;
         }
         return request.client().mustResumeAfterBeingForgotten() ? RESUMING : OTHER;
+    }
+
+    /** The size of the largest batch that it may send. MirrorMaker can't divide one record, which its owner {@link Repacking repacks}. */
+    public int mostBytesOf(ByteBuffer batch) {
+        boolean isLoneCopy = this == MIRROR
+                && batch.remaining() >= Batches.RECORDS
+                && batch.getInt(batch.position() + Batches.RECORD_COUNT) == 1;
+        return Append.MAX_BATCH_BYTES + (isLoneCopy ? Batches.MAX_INFLATED_BYTES : 0);
     }
 
     boolean resumes() {

@@ -189,6 +189,7 @@ final class RebatchedRetries {
                                 append.partition(),
                                 false,
                                 append.transaction(),
+                                ProducerKind.SARAMA,
                                 Overlaps.withoutFirst(records, append.batch()))
                         == null
                 ? checker.accepted().get(0)

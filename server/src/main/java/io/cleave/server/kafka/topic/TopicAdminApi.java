@@ -166,7 +166,8 @@ public final class TopicAdminApi {
                     DeleteTopicsResponseData response = asked.response(
                             topic -> refused.containsKey(topic) ? refused.get(topic) : refusalOf(topic, result));
                     // kafka-python looks for the controller over this same connection.
-                    if (result.doubted().isEmpty() || controller.isElsewhere()) {
+                    if (result.doubted().isEmpty()
+                            || (controller.isElsewhere() && !request.client().keepsItsControllerUntilHangUp())) {
                         request.answer(response);
                     } else {
                         // Only a new connection shows that the next request was sent after this answer.

@@ -1,6 +1,7 @@
 package io.cleave.server.kafka.wire;
 
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -43,6 +44,10 @@ public final class ApiVersionsApi {
     }
 
     public void answer(KafkaRequest request, String clusterId, int node) {
+        answer(request, clusterId, id -> id == node);
+    }
+
+    public void answer(KafkaRequest request, String clusterId, IntPredicate isThisNode) {
         if (request.version() < FIRST_VERSION_WITH_NAMES || !Api.API_VERSIONS.speaks(request.version())) {
             answerWithVersions(request);
             return;
@@ -51,9 +56,9 @@ public final class ApiVersionsApi {
         request.connection.noteSoftware(wanted.clientSoftwareName());
         // Before version 5 it names neither.
         boolean otherCluster = wanted.clusterId() != null && !wanted.clusterId().equals(clusterId);
-        boolean otherNode = wanted.nodeId() >= 0 && wanted.nodeId() != node;
+        boolean otherNode = wanted.nodeId() >= 0 && !isThisNode.test(wanted.nodeId());
         if (!otherCluster && !otherNode) {
-            if (wanted.nodeId() == node) {
+            if (isThisNode.test(wanted.nodeId())) {
                 request.connection.confirmNode();
             }
             answerWithVersions(request);

@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.wire;
 
+import io.cleave.core.Bugs;
 import io.cleave.core.ring.HashRange;
 import io.cleave.server.kafka.clients.RefusedBatches;
 import java.time.Duration;
@@ -9,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 /** The appends that have reached this machine over one connection, and whose answers haven't left. Thread-safe. */
 public final class Backlog {
     private static final Duration LOOK_AGAIN = Duration.ofMillis(10);
+    private static final Duration BEFORE_CLOSING = Duration.ofMillis(200);
 
     private final Connection connection;
 
@@ -39,6 +41,16 @@ public final class Backlog {
             look(connection.nanos(), patience, result);
         });
         return isPosted ? result : CompletableFuture.completedFuture(true);
+    }
+
+    /** For an evicted node. What has arrived is answered first. */
+    public void closeIfLateBatchesDoHarm() {
+        if (connection.clientKind().client().mayNeverRepeatItsPlainBatches()) {
+            isWorkedOffWithin(BEFORE_CLOSING)
+                    .thenRun(() -> connection.post(() ->
+                            connection.hangUp("this node has been evicted, and its next batch could be an old one")))
+                    .exceptionally(Bugs::report);
+        }
     }
 
     private Optional<RefusedBatches> refused() {

@@ -112,10 +112,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     /** The client has had an answer already, from the authenticator. */
-    public Connection afterLogin(String software) {
+    public Connection afterLogin(ClientKind.Greeted greeted) {
         greeting.loggedIn();
-        clientKind.noteLogin();
-        noteSoftware(software);
+        clientKind.noteLogin(greeted);
+        noteSoftware(greeted.software());
         return this;
     }
 

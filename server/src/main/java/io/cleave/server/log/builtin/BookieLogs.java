@@ -155,7 +155,8 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     public Writer open(long logId, Listener listener) {
         RollPolicy policy =
                 new RollPolicy(Incarnation.ofLog(logId), config.number(Setting.FOUNDING_NODES), scheduler.newRandom());
-        LogWriter writer = new LogWriter(logId, listener, policy, tables, chains, writing, budget, writeLatency);
+        LogWriter writer =
+                new LogWriter(logId, listener, policy, tables, this::diskUsage, chains, writing, budget, writeLatency);
         writer.start();
         newestWriter = writer;
         return writer;

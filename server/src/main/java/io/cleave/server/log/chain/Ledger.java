@@ -1,11 +1,13 @@
 package io.cleave.server.log.chain;
 
 import io.cleave.core.ring.Address;
+import io.cleave.core.rollback.PossibleHolders;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -180,6 +182,15 @@ public record Ledger(
         return copies.get((int) ((entry / ENTRIES_PER_STRIPE + choice) % copies.size()));
     }
 
+    /** If the writer has failed: whether the copy is on its node, in its zone, or on a node that has been evicted. */
+    public boolean mayBeDownToo(Copy copy, Table table) {
+        String zone = table.zoneOf(writer(id));
+        Member holder = table.member(copy.node());
+        return copy.node() == writer(id)
+                || (holder != null && !holder.live())
+                || (!zone.isEmpty() && zone.equals(table.zoneOf(copy.node())));
+    }
+
     public Optional<Copy> copyOn(int node) {
         return copies.stream().filter(copy -> copy.node() == node).findFirst();
     }
@@ -192,12 +203,22 @@ public record Ledger(
         return new Ledger(id, first, end, all, ageMs, externalId, beganAt, endedAt, holes);
     }
 
-    /** A copy goes on naming a replaced disk until it is whole again, which is how others know that repair is due. */
-    public long diskAfterRepair(Member target, long whole) {
-        return copyOn(target.id())
-                .filter(copy -> whole < end)
-                .map(Copy::disk)
-                .orElse(target.info().disk());
+    /**
+     * The copy of a node that repair has filled up to that entry. It goes on naming a replaced disk until it is whole again, which is
+     * how others know that repair is due. It also keeps that disk's date, by which an accepted loss covers it.
+     */
+    public Copy afterRepair(Member target, long whole, long tableVersion) {
+        Optional<Copy> before = copyOn(target.id());
+        // The check after a restart reads no entry, which is no scrub.
+        long scrubbedAt = before.map(Copy::scrubbedAtAgeMs).orElse(ageMs);
+        return before.filter(copy -> whole < end && copy.disk() != target.info().disk())
+                .map(copy -> copy.wholeBelow(whole))
+                .orElse(new Copy(
+                        target.id(),
+                        whole,
+                        tableVersion,
+                        scrubbedAt,
+                        target.info().disk()));
     }
 
     /** Whether an operator has accepted the loss of a disk that repair has not made up for. */
@@ -205,14 +226,28 @@ public record Ledger(
         return copies.stream().anyMatch(copy -> copy.isGivenUp(table));
     }
 
-    /** Whether it has ended, and the node is drained and had it only on a disk that was given up. Nothing waits for that node.
-     * From level 6 on its drain does wait, since repair can end that, and a restored chain may not know what the new disk holds. */
+    /**
+     * The nodes that must deny an entry before it counts as gone. Once disks are given up, those that are drained and off must too.
+     * A drain deletes nothing, and the table can't tell a node that was scrapped from one that is restarting.
+     */
+    public BitSet possibleHolders(Table table) {
+        BitSet nodes = PossibleHolders.among(table.members());
+        if (isWrittenOff(table)) {
+            table.members().forEach(member -> nodes.set(member.id()));
+        }
+        return nodes;
+    }
+
+    /**
+     * Whether it has ended, and the node is draining and had it only on a disk that was given up. The drain then doesn't wait for it.
+     * From level 6 on it does, since repair can end that, and the chain may not know what the new disk holds.
+     */
     public boolean doesWithout(int node, Table table) {
         Member member = table.member(node);
         return !isOpen()
                 && member != null
                 && member.draining()
-                && (!member.live() || table.formatLevel() < FormatLevel.SIXTH)
+                && table.formatLevel() < FormatLevel.SIXTH
                 && copyOn(node).filter(copy -> copy.isGivenUp(table)).isPresent();
     }
 

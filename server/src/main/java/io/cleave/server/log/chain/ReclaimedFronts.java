@@ -47,22 +47,30 @@ public final class ReclaimedFronts {
         long firstKept = ledgers.stream()
                 .mapToLong(ledger -> ledger.holes().reclaimedTo())
                 .reduce(firstListed, Math::max);
-        // What went with its disks hasn't expired.
-        long end = ledgers.stream()
-                .takeWhile(ledger -> !ledger.isOpen() && !wentWithItsDisks(ledger))
-                .mapToLong(Ledger::end)
-                .reduce(firstKept, Math::max);
+        long end = endOfSearch(logId, firstKept);
         Restored restored = new Restored(logId, end);
         CompletableFuture<Long> search =
                 found.computeIfAbsent(restored, absent -> halve(logId, firstKept, firstKept, end));
-        return search.thenApply(left -> Math.max(firstKept, left)).exceptionally(unknown -> {
-            found.remove(restored, search);
-            return firstKept;
-        });
+        // Its reads may have brought news of a loss.
+        return search.thenApply(left -> endOfSearch(logId, firstKept) < end ? firstKept : Math.max(firstKept, left))
+                .exceptionally(unknown -> {
+                    found.remove(restored, search);
+                    return firstKept;
+                });
     }
 
+    /** What went with its disks hasn't expired, and says nothing of the entries before it. */
+    private long endOfSearch(long logId, long firstKept) {
+        return chains.borrowed().newest(logId).ledgers().stream()
+                .takeWhile(ledger -> !ledger.isOpen() && !wentWithItsDisks(ledger))
+                .mapToLong(Ledger::end)
+                .reduce(firstKept, Math::max);
+    }
+
+    /** Once repair has made it whole again, only its holes tell. */
     private boolean wentWithItsDisks(Ledger ledger) {
-        return ledger.isWrittenOff(tables.get()) && ledger.hasLostItsDisks(tables.get());
+        return (ledger.isWrittenOff(tables.get()) && ledger.hasLostItsDisks(tables.get()))
+                || ledger.holes().runs().stream().anyMatch(hole -> !hole.isReclaimed());
     }
 
     private CompletableFuture<Long> halve(long logId, long from, long guess, long to) {

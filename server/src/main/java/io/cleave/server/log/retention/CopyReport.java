@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * How well the logs are replicated, for an operator.
@@ -20,7 +21,7 @@ import java.util.stream.Collectors;
  * @param shortEntries how many entries those hold, not counting ledgers that are still being written
  * @param fewestCopies the fewest such copies that any ledger has
  * @param longestUnscrubbedMs the longest that any such copy has gone without being read through
- * @param awaited the nodes that are down and hold a copy of a short ledger
+ * @param awaited the nodes that are down and hold a copy of a short ledger, or may hold the last of one whose disks were given up
  * @param draining for each draining node, how many ledgers still count on it. At 0 it can be switched off
  * @param storageProblems what an engine with storage outside the cluster has to say of it, short ledgers included
  * @param unspreadLedgers how many others have their copies in fewer zones than they could be in
@@ -56,7 +57,7 @@ public record CopyReport(
                                 && RepairPlan.soundZones(ledger, table) < zones)
                         .count();
         List<Integer> awaited = lacking.stream()
-                .flatMap(ledger -> ledger.nodes().stream())
+                .flatMap(ledger -> possibleHolders(ledger, table))
                 .distinct()
                 .map(table::member)
                 .filter(member -> member != null && !member.live())
@@ -123,16 +124,16 @@ public record CopyReport(
     public List<String> problems() {
         List<String> problems = new ArrayList<>(storageProblems);
         if (shortLedgers > 0 && problems.isEmpty()) {
-            problems.add(
-                    "%d of %d ledgers are short of copies (the worst has %d checked and whole); %s"
-                            .formatted(
-                                    shortLedgers,
-                                    ledgers,
-                                    fewestCopies,
-                                    awaited.isEmpty()
-                                            ? "repair is restoring them, on disks that have room"
-                                            : "nodes " + awaited
-                                                    + " are down, and after repair.delay their copies are made again if another machine is free"));
+            problems.add("%d of %d ledgers are short of copies (the worst has %d checked and whole); %s"
+                    .formatted(
+                            shortLedgers,
+                            ledgers,
+                            fewestCopies,
+                            awaited.isEmpty()
+                                    ? "repair is restoring them, on disks that have room" + adviceWithoutProgress()
+                                    : "nodes " + awaited
+                                            + " are down, and after repair.delay their copies are made again if another machine is free"
+                                            + adviceWithoutCopies()));
         }
         if (!awaitedDisks.isEmpty()) {
             problems.add(
@@ -153,6 +154,24 @@ public record CopyReport(
             }
         });
         return problems;
+    }
+
+    private String adviceWithoutProgress() {
+        return fewestCopies > 0 ? "" : ". If it stands still, the nodes' logs say why, after \"can't repair ledger\"";
+    }
+
+    private String adviceWithoutCopies() {
+        return fewestCopies > 0
+                ? ""
+                : ". They may hold the last copies: start them, or if their disks are gone for good, nodes with the same node.id and empty disks";
+    }
+
+    private static Stream<Integer> possibleHolders(Ledger ledger, Table table) {
+        return !ledger.isOpen() && ledger.isWrittenOff(table) && RepairPlan.soundCopies(ledger, table) == 0
+                ? Stream.concat(
+                        ledger.nodes().stream(),
+                        ledger.possibleHolders(table).stream().boxed())
+                : ledger.nodes().stream();
     }
 
     private static long longestUnscrubbedMs(List<Ledger> ledgers, Table table) {

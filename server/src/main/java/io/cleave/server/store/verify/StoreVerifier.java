@@ -253,6 +253,10 @@ public final class StoreVerifier implements AutoCloseable {
                 return;
             }
             restartIfEpochEnded(current.tableEpoch());
+            if (isDismissed) {
+                throw new IllegalStateException(
+                        "its node was stopped for a new epoch that didn't begin. Start this process again");
+            }
             if (trust.refusal().isPresent()) {
                 LOG.info("the store is in order again");
             }
@@ -268,20 +272,19 @@ public final class StoreVerifier implements AutoCloseable {
                 new RollCall(session).answer(node, cluster, this::dismiss, onRollCall);
             } catch (StoreException e) {
                 watchedForCalls.set(NO_CONNECTION);
-                if (!isDismissed) {
-                    throw e;
-                }
+                throw e;
             }
-        }
-        if (isDismissed) {
-            restartForNewEpoch();
         }
     }
 
-    /** A process without a table serves nothing, and gets none from a barred store. */
+    /**
+     * The process runs on until the store is no longer barred, since it may be one of the store's members. One without a table serves
+     * nothing, and gets none from a barred store.
+     */
     private void dismiss() {
         if (table.version() > 0) {
             isDismissed = true;
+            checkDue.set(true);
             trust.dismiss();
         }
     }

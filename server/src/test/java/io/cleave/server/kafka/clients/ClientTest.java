@@ -12,6 +12,10 @@ class ClientTest {
     @CsvSource({
         "Sarama 1.22 set to Kafka 0.11, METADATA, 1, 0, true",
         "a later Sarama set to 0.11, METADATA, 4, 9, true",
+        "any other client of that age, METADATA, 4, 1, true",
+        "an older client, METADATA, 3, 1, false",
+        "a client that is newer than any Sarama, METADATA, 12, 1, false",
+        "the same at another broker, FIND_COORDINATOR, 4, 1, false",
         "Sarama set to 1.0, METADATA, 5, 9, true",
         "kafkajs, METADATA, 6, 9, true",
         "a later Sarama set to 2.1, METADATA, 7, 9, true",
@@ -27,5 +31,33 @@ class ClientTest {
         assertThat(new Client(shown, request, version, () -> "billing").needsOneBroker())
                 .as(who)
                 .isEqualTo(getsOne);
+    }
+
+    /** Both find a coordinator and ask for metadata in version 1, but only aiokafka greets. */
+    @ParameterizedTest
+    @CsvSource({"Sarama, false", "aiokafka, true"})
+    void onlySaramaIsShownEvictedNodesAtAnotherAddress(String who, boolean greets) {
+        ClientKind shown = new ClientKind();
+        if (greets) {
+            shown.note(ApiKeys.API_VERSIONS, (short) 0, 1, 0);
+        }
+        shown.note(ApiKeys.FIND_COORDINATOR, (short) 1, 2, 0);
+        shown.note(ApiKeys.METADATA, (short) 1, 3, 0);
+
+        assertThat(new Client(shown, ApiKeys.METADATA, (short) 1, () -> "billing").needsEvictedNodesListed())
+                .as(who)
+                .isEqualTo(!greets);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', '', 3", "billing, some-library, 3", "billing, '', 0"})
+    void inVersion4AClientThatCannotBeSaramaGetsNone(String clientId, String software, short greeting) {
+        ClientKind shown = new ClientKind();
+        shown.note(ApiKeys.API_VERSIONS, greeting, 0, 0);
+        shown.noteSoftware(software);
+        shown.note(ApiKeys.METADATA, (short) 4, 1, 0);
+
+        assertThat(new Client(shown, ApiKeys.METADATA, (short) 4, () -> clientId).needsOneBroker())
+                .isFalse();
     }
 }

@@ -16,6 +16,7 @@ import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
+import io.cleave.core.table.Family;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Leader;
@@ -74,6 +75,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -99,8 +101,13 @@ final class LoneNode implements ConnectionHandler, Clock {
     /** Where compressed batches are checked. */
     Executor inflater = channel.eventLoop();
 
+    /** Which of its questions to itself get no answer. */
+    Predicate<Message> isLost = message -> false;
+
+    private Table tableOfLists = TABLE;
     private final EventExecutor thread = channel.eventLoop();
-    private final Sender sender = new Senders().connected();
+    final Senders senders = new Senders();
+    private final Sender sender = senders.connected();
     private final MemoryLogs logs = new MemoryLogs();
     private final Watches watches = new Watches();
     private final RingUpdates ringUpdates = new RingUpdates(() -> TABLE);
@@ -136,7 +143,8 @@ final class LoneNode implements ConnectionHandler, Clock {
                         new KafkaBatchFormat()));
         node.tableChanged(TABLE);
         directory = new TopicDirectory(0, node, this::loopBack, () -> TABLE, thread);
-        lists = new TopicListApi(INFO, () -> TABLE, lister, directory, budgets.responses(), Limits.SMALL, 1000, thread);
+        lists = new TopicListApi(
+                INFO, () -> tableOfLists, lister, directory, budgets.responses(), Limits.SMALL, 1000, thread);
         fetcher = new Fetcher(
                 new FetchApi(
                         node,
@@ -177,6 +185,21 @@ final class LoneNode implements ConnectionHandler, Clock {
     void raiseFormatLevel() {
         node.tableChanged(TABLE.apply(
                 new Commit(3, 2, 1, 2, 0, "", "", List.of(new Change.RaiseFormatLevel(FormatLevel.newest())))));
+    }
+
+    void leaveOutOfLists(String prefix) {
+        tableOfLists = TABLE.apply(new Commit(
+                3,
+                2,
+                1,
+                2,
+                0,
+                "",
+                "",
+                List.of(
+                        new Change.RaiseFormatLevel(FormatLevel.newest()),
+                        new Change.PutFamily(new Family(prefix, true)))));
+        node.tableChanged(tableOfLists);
     }
 
     void create(String topic, int partitions) {
@@ -339,7 +362,7 @@ final class LoneNode implements ConnectionHandler, Clock {
     }
 
     private void loopBack(Address to, Message message) {
-        if (message instanceof Directory question) {
+        if (message instanceof Directory question && !isLost.test(message)) {
             directory.receive(to, question);
             lister.receive(to, question);
             node.receive(to, question);

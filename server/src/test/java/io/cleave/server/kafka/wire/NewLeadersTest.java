@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -74,6 +76,27 @@ class NewLeadersTest {
 
         pass(Duration.ofMillis(250));
         assertThat(isLeaderNamed()).isTrue();
+    }
+
+    /** The one connection stands for all of a host's producers that have the default id. */
+    @Test
+    void othersRefusalsDoNotHoldAProducerUpForLong_butItsNextTopicWaitsAfresh() {
+        KafkaRequest first = questionAbout("first");
+        KafkaRequest firstAgain = questionAbout("first");
+        KafkaRequest other = questionAbout("other");
+        move(true);
+        former.closeItsLog();
+        append();
+        for (int i = 0; i < 2; i++) {
+            append();
+            assertThat(isLeaderNamed(first)).isFalse();
+            pass(Duration.ofSeconds(5));
+        }
+
+        append();
+        assertThat(isLeaderNamed(firstAgain)).isTrue();
+        append();
+        assertThat(isLeaderNamed(other)).isFalse();
     }
 
     @Test
@@ -173,8 +196,17 @@ class NewLeadersTest {
         nanos += time.toNanos();
     }
 
+    private KafkaRequest questionAbout(String topic) {
+        var asked = new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName(topic)));
+        producer.call(asked.setAllowAutoTopicCreation(false), 4);
+        return former.started.get(former.started.size() - 1);
+    }
+
     private boolean isLeaderNamed() {
-        KafkaRequest question = former.started.get(0);
+        return isLeaderNamed(former.started.get(0));
+    }
+
+    private boolean isLeaderNamed(KafkaRequest question) {
         CompletableFuture<?> found = leaders.findFor(question);
         for (int i = 0; i < 30; i++) {
             former.pass(Duration.ofMillis(10));

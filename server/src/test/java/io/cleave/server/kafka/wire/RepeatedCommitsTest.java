@@ -6,6 +6,7 @@ import static org.apache.kafka.common.protocol.Errors.REBALANCE_IN_PROGRESS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.knownbugs.KnownBug;
+import io.cleave.server.kafka.clients.ClientKind;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
 import io.netty.buffer.ByteBuf;
@@ -96,7 +97,7 @@ class RepeatedCommitsTest implements ConnectionHandler {
 
     @Test
     void aLoginIsNoEarlierConnection() {
-        connection.afterLogin("");
+        connection.afterLogin(ClientKind.Greeted.NOT_AT_ALL);
         correlationId = 4;
 
         assertThat(List.of(commit(25), commit(17))).containsOnly(NONE);
@@ -198,6 +199,29 @@ class RepeatedCommitsTest implements ConnectionHandler {
         KnownBug.stillShows(
                 "rdkafka-repeats-older-commit", () -> assertThat(stored).isEqualTo(5));
         assertThat(stored).isEqualTo(20);
+    }
+
+    /** The commit of 17 was lost with the earlier connection. Its repeat is the same request as a rewind. */
+    @Test
+    void aRepeatThatComesAfterTheGuardUndoesNoYoungerCommit() {
+        correlationId = AFTER_AN_EARLIER_CONNECTION;
+        assertThat(commit(25)).isEqualTo(NONE);
+        channel.advanceTimeBy(RepeatedCommits.AFTER_RECONNECTING.toNanos(), TimeUnit.NANOSECONDS);
+
+        commit(17);
+
+        KnownBug.stillShows(
+                "rdkafka-repeats-older-commit", () -> assertThat(stored).isEqualTo(25));
+    }
+
+    @Test
+    void aRealRewindIsServedJustAfterReconnecting() {
+        correlationId = AFTER_AN_EARLIER_CONNECTION;
+        assertThat(commit(20)).isEqualTo(NONE);
+        var rewind = commit(5);
+
+        KnownBug.stillShows(
+                "rdkafka-repeats-older-commit", () -> assertThat(rewind).isEqualTo(NONE));
     }
 
     private void isToldToTryAgain(long offset) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.topic.Append;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
@@ -82,6 +83,38 @@ class ReusedSequenceTest {
                 .isEqualTo(Errors.MESSAGE_TOO_LARGE.code());
 
         assertThat(sendIn(1, 0, 10, "a").errorCode()).isEqualTo(Errors.UNKNOWN_SERVER_ERROR.code());
+    }
+
+    @Test
+    void anotherProducersFastClockDoesNotMakeANewBatchLookStored() {
+        calls.produce(MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(30_000, new byte[1])));
+        sendIn(0, 0, 10, "on");
+        sendIn(0, 1, 20, "off");
+
+        assertThat(sendIn(1, 0, 30, "on").baseOffset()).isEqualTo(3);
+    }
+
+    @Test
+    void norDoesATimestampThatIsAYearAhead() {
+        calls.produce(MemoryRecords.withRecords(
+                Compression.NONE, new SimpleRecord(Duration.ofDays(365).toMillis(), new byte[1])));
+        sendIn(0, 0, 10, "on");
+        sendIn(0, 1, 20, "off");
+
+        Errors error = Errors.forCode(sendIn(1, 0, 30, "on").errorCode());
+
+        assertThat(error).isIn(Errors.NONE, Errors.UNKNOWN_SERVER_ERROR);
+        KnownBug.stillShows(
+                "new-record-called-renumbered", () -> assertThat(error).isEqualTo(Errors.NONE));
+    }
+
+    @Test
+    void aRenumberedBatchIsRefusedBesideAFastClockAndAfterItsOwnHasGoneBack() {
+        calls.produce(MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(30_000, new byte[1])));
+        sendIn(0, 0, 20, "on");
+        sendIn(0, 1, 10, "off");
+
+        assertThat(sendIn(1, 0, 20, "on").errorCode()).isEqualTo(Errors.UNKNOWN_SERVER_ERROR.code());
     }
 
     @Test

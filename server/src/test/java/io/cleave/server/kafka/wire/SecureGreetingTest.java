@@ -3,6 +3,7 @@ package io.cleave.server.kafka.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.server.audit.AuditLog;
+import io.cleave.server.kafka.clients.Client;
 import io.cleave.server.kafka.login.SaslAuthenticator;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
@@ -28,16 +29,32 @@ class SecureGreetingTest {
                 .isFalse();
     }
 
+    /** aiokafka greets in version 0, and then asks as Sarama does. */
+    @Test
+    void theVersionOfAGreetingBeforeTheLoginCountsToo() {
+        assertThat(isTakenForSarama(connectionOf("", (short) 0))).isFalse();
+        assertThat(isTakenForSarama(connectionOf("", (short) 2))).isTrue();
+    }
+
+    private static boolean isTakenForSarama(Connection connection) {
+        return new Client(connection.clientKind(), ApiKeys.METADATA, (short) 5, () -> "billing")
+                .needsEvictedNodesListed();
+    }
+
     private static Connection connectionOf(String software) {
+        return connectionOf(software, (short) 3);
+    }
+
+    private static Connection connectionOf(String software, short version) {
         var channel = new EmbeddedChannel(new SaslAuthenticator(
                 secret -> new CompletableFuture<>(), AuditLog.NONE, () -> {}, (token, principal) -> {}));
         var greeting =
                 new ApiVersionsRequestData().setClientSoftwareName(software).setClientSoftwareVersion("1");
-        RequestHeader header = new RequestHeader(ApiKeys.API_VERSIONS, (short) 3, "test", 0);
-        ByteBuffer body = RequestUtils.serialize(header.data(), header.headerVersion(), greeting, (short) 3);
+        RequestHeader header = new RequestHeader(ApiKeys.API_VERSIONS, version, "test", 0);
+        ByteBuffer body = RequestUtils.serialize(header.data(), header.headerVersion(), greeting, version);
         channel.writeInbound(Unpooled.buffer().writeInt(body.remaining()).writeBytes(body));
         channel.releaseOutbound();
         return new Connection(channel, Limits.SMALL, MemoryPools.of(Limits.SMALL), new LoneNode())
-                .afterLogin(SaslAuthenticator.softwareOf(channel));
+                .afterLogin(SaslAuthenticator.greetingOf(channel));
     }
 }

@@ -19,9 +19,17 @@ import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 
 /** A stock client's calls to a lone node, about its topic "t". */
-record StockCalls(LoneNode node, Duration step) {
+record StockCalls(LoneNode node, Duration step, String clientId) {
+    StockCalls(LoneNode node, Duration step) {
+        this(node, step, "test");
+    }
+
     StockCalls(LoneNode node) {
         this(node, Duration.ofMillis(10));
+    }
+
+    StockCalls as(String otherId) {
+        return new StockCalls(node, step, otherId);
     }
 
     PartitionProduceResponse produce(MemoryRecords batch) {
@@ -43,7 +51,7 @@ record StockCalls(LoneNode node, Duration step) {
     }
 
     RequestHeader send(ApiMessage request, int version) {
-        RequestHeader header = new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, "test", 0);
+        RequestHeader header = new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, clientId, 0);
         ByteBuffer body = RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) version);
         node.channel.writeInbound(Unpooled.buffer().writeInt(body.remaining()).writeBytes(body));
         return header;

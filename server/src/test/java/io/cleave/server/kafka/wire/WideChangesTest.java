@@ -55,11 +55,11 @@ class WideChangesTest {
     @Test
     void aDeletionOfManyGroupsYieldsWhereItsClientHasGoneOn() {
         useConnection(1);
-        calls.call(new DeleteGroupsRequestData().setGroupsNames(List.of("g1999")), 2);
-        calls.call(commit("t", 1).setGroupId("g1999"), 2);
+        calls.call(new DeleteGroupsRequestData().setGroupsNames(List.of("g99999")), 2);
+        calls.call(commit("t", 1).setGroupId("g99999"), 2);
 
         useConnection(0);
-        CostlyRequestsTest.send(node.channel, deletionOf(2_000));
+        CostlyRequestsTest.send(node.channel, deletionOf(100_000));
         awaitEnd();
 
         ByteBuffer frame = ((ByteBuf) node.channel.outboundMessages().element())
@@ -68,7 +68,11 @@ class WideChangesTest {
         var response = (DeleteGroupsResponseData)
                 AbstractResponse.parseResponse(frame, new RequestHeader(ApiKeys.DELETE_GROUPS, (short) 2, "test", 0))
                         .data();
-        assertThat(response.results().find("g1999").errorCode()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE.code());
+        assertThat(response.results().find("g99999").errorCode()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE.code());
+        assertThat(response.results().stream()
+                        .filter(each -> each.errorCode() == Errors.GROUP_ID_NOT_FOUND.code())
+                        .count())
+                .isEqualTo(99_999);
     }
 
     /** Each hashing of a name encodes it. */

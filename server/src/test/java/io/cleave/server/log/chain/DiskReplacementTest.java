@@ -92,8 +92,10 @@ class DiskReplacementTest {
 
     private void repair(int node, long whole) {
         Ledger ended = ledgers.get(0).isOpen() ? ledgers.get(0).endingAt(10, place -> 10) : ledgers.get(0);
-        long disk = ended.diskAfterRepair(members.member(node), whole);
-        ledgers.set(0, ended.with(new Copy(node, whole, members.table().version(), 0, disk)));
+        ledgers.set(
+                0,
+                ended.with(ended.afterRepair(
+                        members.member(node), whole, members.table().version())));
     }
 
     private Ledger open(Integer... nodes) {

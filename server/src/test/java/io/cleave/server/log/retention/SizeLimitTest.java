@@ -4,6 +4,7 @@ import static io.cleave.server.log.LogCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.log.BackupMark;
 import io.cleave.core.metrics.LatencyTotal;
 import io.cleave.core.table.Change;
@@ -100,6 +101,23 @@ class SizeLimitTest {
 
         assertThat(cluster.chain(log).firstKept()).isBetween(15L, 20L);
         assertThat(bytesOnDisk()).isLessThan(26L * ENTRY_BYTES);
+    }
+
+    @Test
+    void aDiskThatIsFullOfWhatARestoreGaveUpGetsItsRoomBack() throws Exception {
+        WrittenLog saved = close(0, fillFiles(cluster.write(0), 4));
+        cluster.forgetChainOf(close(1, fillFiles(cluster.write(1), 4)));
+        cluster.chainsRestoredAt(cluster.members.beginEpoch().table().version());
+
+        limitFullDiskTo(24);
+
+        long bytes = bytesOnDisk();
+        KnownBug.stillShows(
+                "restore-fills-limited-disks", () -> assertThat(bytes).isLessThan(26L * ENTRY_BYTES));
+        // The way out that the known issues give.
+        limitFullDiskTo(12);
+        assertThat(cluster.chain(saved).firstKept()).isPositive();
+        assertThat(bytesOnDisk()).isLessThan(bytes);
     }
 
     @Test

@@ -60,6 +60,7 @@ final class FakeDisk {
     private long mostUsedBytes;
     private long filesBegun;
     private long usedBytes;
+    private long othersBytes;
 
     /** @param roomBytes how much it takes before only the reserve is left */
     FakeDisk(int number, long roomBytes, int blockBytes) {
@@ -69,7 +70,12 @@ final class FakeDisk {
     }
 
     DiskSpace space() {
-        return new DiskSpace(TOTAL_BYTES, () -> RESERVE_BYTES + roomBytes - usedBytes);
+        return new DiskSpace(TOTAL_BYTES, () -> RESERVE_BYTES + roomBytes - usedBytes - othersBytes);
+    }
+
+    /** Other programs take whatever isn't the reserve. */
+    void fillUp() {
+        othersBytes = roomBytes - usedBytes;
     }
 
     void write(Frame frame) {

@@ -34,6 +34,22 @@ class GivenUpDisksSimulationTest {
                 (seed, trace) -> new Story(new World(seed, trace)).play());
     }
 
+    @Test
+    void nothingIsGivenUpThatANodeHasWhichWasAwayAllAlong() throws IOException {
+        Seeds.runAll(
+                40,
+                "mvn -Dquick -pl server -am test -Dtest=GivenUpDisksSimulationTest",
+                (seed, trace) -> new Story(new World(seed, trace)).playWithAnAbsentNode(false));
+    }
+
+    @Test
+    void norIfThatNodeWasDrainedWhileItWasAway() throws IOException {
+        Seeds.runAll(
+                20,
+                "mvn -Dquick -pl server -am test -Dtest=GivenUpDisksSimulationTest",
+                (seed, trace) -> new Story(new World(seed, trace)).playWithAnAbsentNode(true));
+    }
+
     private static final class Story {
         private final World world;
         private final RealLogs logs;
@@ -54,6 +70,26 @@ class GivenUpDisksSimulationTest {
         }
 
         void play() {
+            write();
+            List<Machine> lost = giveUpThreeDisks();
+            drainOthersAndCheck(lost);
+        }
+
+        /** Repair makes its copies again, and the chains forget them. */
+        void playWithAnAbsentNode(boolean isDrained) {
+            write();
+            Machine absent = logs.machines().get(4);
+            cluster.nemesis.strike(Nemesis.Fault.KILL, absent.host, 80 * SECOND);
+            if (isDrained) {
+                drain(absent);
+            }
+            world.runFor(40 * SECOND);
+            List<Machine> lost = giveUpThreeDisks();
+            world.runFor(40 * SECOND);
+            drainOthersAndCheck(lost);
+        }
+
+        private void write() {
             await("the ring is dealt out", cluster::isAtRest);
             cluster.traffic.start(world.between(30 * MS, 200 * MS), 0);
             for (int cuts = 0; cuts < 6; cuts++) {
@@ -66,7 +102,9 @@ class GivenUpDisksSimulationTest {
             }
             cluster.traffic.stop();
             await("every append is acknowledged", cluster.traffic::isDrained);
+        }
 
+        private List<Machine> giveUpThreeDisks() {
             List<Machine> lost = logs.machines().subList(0, 3);
             for (Machine machine : lost) {
                 logs.audit.giveUp(machine.disk);
@@ -78,9 +116,11 @@ class GivenUpDisksSimulationTest {
                     new OperatorRequest.AcceptLoss(machine.host.id(), "operator"),
                     machine,
                     member -> member.lossAcceptedAt() > 0));
-            for (Machine machine : logs.machines().subList(3, 5)) {
-                insistOn(new OperatorRequest.Drain(machine.host.id(), true, "operator"), machine, Member::draining);
-            }
+            return lost;
+        }
+
+        private void drainOthersAndCheck(List<Machine> lost) {
+            logs.machines().subList(3, 5).forEach(this::drain);
 
             await(
                     "the status is clear",
@@ -88,6 +128,10 @@ class GivenUpDisksSimulationTest {
                             .problems()
                             .isEmpty());
             logs.audit.logIds().forEach(logId -> requireCopies(logId, lost));
+        }
+
+        private void drain(Machine machine) {
+            insistOn(new OperatorRequest.Drain(machine.host.id(), true, "operator"), machine, Member::draining);
         }
 
         private void requireCopies(long logId, List<Machine> machines) {

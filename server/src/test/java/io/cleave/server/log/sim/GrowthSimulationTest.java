@@ -3,11 +3,8 @@ package io.cleave.server.log.sim;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 
-import io.cleave.core.coordinator.state.CoordinatorSettings;
 import io.cleave.core.log.DiskUsage;
-import io.cleave.core.node.state.NodeSettings;
 import io.cleave.core.sim.Cluster;
-import io.cleave.core.sim.ClusterShape;
 import io.cleave.core.sim.Host;
 import io.cleave.core.sim.Nemesis;
 import io.cleave.core.sim.NodeHost;
@@ -41,17 +38,10 @@ class GrowthSimulationTest {
 
         Run(World world) {
             this.world = world;
-            ClusterShape shape = new ClusterShape(
-                    6,
-                    6,
-                    1,
-                    6,
-                    12,
-                    Duration.ZERO,
-                    new NodeSettings(Duration.ofMillis(1), 1 << 20, Duration.ofMinutes(10), 16),
-                    new CoordinatorSettings(Duration.ofSeconds(1), Duration.ofSeconds(3), Duration.ofSeconds(8), 3));
             logs = RealLogs.underNewCluster(
-                    world, shape, new Setup(Retention.DEFAULT, Duration.ofSeconds(5), ROOM_BYTES, false, BLOCK_BYTES));
+                    world,
+                    Setup.SIX_QUIET_NODES,
+                    new Setup(Retention.DEFAULT, Duration.ofSeconds(5), ROOM_BYTES, false, BLOCK_BYTES));
             cluster = logs.cluster;
         }
 

@@ -296,6 +296,9 @@ final class LogAudit {
             if (!ledger.isOpen()) {
                 world.require(ledger.first() == next, () -> "a gap or an overlap in " + chain);
                 next = ledger.end();
+                if (!before.ledger(ledger.id()).map(Ledger::holes).equals(Optional.of(ledger.holes()))) {
+                    checkHoles(logId, ledger);
+                }
                 if (!before.ledger(ledger.id()).map(Ledger::copies).equals(Optional.of(ledger.copies()))) {
                     checkEnded(logId, ledger);
                 }
@@ -346,6 +349,14 @@ final class LogAudit {
                     () -> "one copy: " + name(logId, entry) + " is in " + ledger + ", but two disks never had it");
         }
         ledger.copies().forEach(copy -> requireThere(ledger, copy));
+    }
+
+    /** No backup is restored here, so only given-up disks can explain a hole. */
+    private void checkHoles(long logId, Ledger ledger) {
+        ledger.holes().runs().stream()
+                .flatMapToLong(run -> LongStream.range(Math.max(run.from(), ledger.first()), run.to()))
+                .forEach(entry -> world.require(
+                        !isOwed(logId, entry), () -> "lost: " + name(logId, entry) + " is in a hole of " + ledger));
     }
 
     /** Nothing is claimed about a disk whose bookie has restarted since the copy was last looked at. */

@@ -20,6 +20,17 @@ record Setup(Retention retention, Duration repairDelay, long roomBytes, boolean 
     /** Nothing expires by age within a run. */
     static final Duration LONG_AGE = Duration.ofDays(1);
 
+    /** They checkpoint so seldom that they write nothing unless they are asked to. */
+    static final ClusterShape SIX_QUIET_NODES = new ClusterShape(
+            6,
+            6,
+            1,
+            6,
+            12,
+            Duration.ZERO,
+            new NodeSettings(Duration.ofMillis(1), 1 << 20, Duration.ofMinutes(10), 16),
+            new CoordinatorSettings(Duration.ofSeconds(1), Duration.ofSeconds(3), Duration.ofSeconds(8), 3));
+
     private static final long AMPLE_ROOM_BYTES = 1 << 30;
 
     Setup(Retention retention, Duration repairDelay, long roomBytes, boolean readdressing) {

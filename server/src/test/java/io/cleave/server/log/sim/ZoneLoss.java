@@ -8,6 +8,7 @@ import io.cleave.core.sim.Host;
 import io.cleave.core.sim.Nemesis;
 import io.cleave.core.sim.Operator;
 import io.cleave.core.sim.World;
+import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Retention;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.chain.Ledger;
@@ -15,14 +16,19 @@ import io.cleave.server.log.retention.CopyReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One run: a cluster with records is given zones, loses one under traffic and splits, and gets it back with its disks or without. */
 final class ZoneLoss {
     private static final long BOUND = 90 * World.SECOND;
+    private static final long BEFORE_A_SECOND_COPY_IS_ASKED = 99 * World.MS;
+    private static final long ENTRIES_READ = 192;
 
     private final World world;
     private final RealLogs logs;
@@ -105,6 +111,34 @@ final class ZoneLoss {
             world.runFor(12 * World.SECOND);
         }
         startAndServe(List.of(machines.get(1)));
+    }
+
+    /** A zone falls silent. A first read of any log there, as an heir makes it, must go to another zone. */
+    void runWithAReadAfterTheLoss() {
+        spreadOverZones();
+        cluster.traffic.start(20 * World.MS, 0);
+        await(
+                "each copy of a log has its turn to be read first",
+                () -> longLog().isPresent());
+        long logId = longLog().orElseThrow();
+        String lost = cluster.store.table().zoneOf(Incarnation.ofLog(logId).node());
+        Machine heir = world.any(logs.machines().stream()
+                .filter(each -> !machinesOf(lost).contains(each))
+                .toList());
+        machinesOf(lost).forEach(machine -> cluster.nemesis.strike(Nemesis.Fault.PAUSE, machine.host, BOUND));
+
+        CompletableFuture<?> read = CompletableFuture.allOf(LongStream.range(0, Ledger.COPIES)
+                .mapToObj(turn -> logs.readerOf(heir.host).readEntry(logId, turn * ENTRIES_READ / Ledger.COPIES))
+                .toArray(CompletableFuture<?>[]::new));
+        world.runFor(BEFORE_A_SECOND_COPY_IS_ASKED);
+        world.require(read.isDone() && !read.isCompletedExceptionally(), () -> "a read waits for the lost zone");
+    }
+
+    private Optional<Long> longLog() {
+        return cluster.store.table().members().stream()
+                .map(member -> member.incarnation().logId())
+                .filter(logId -> logs.audit.readableEnd(logId) > ENTRIES_READ)
+                .findFirst();
     }
 
     private void crashUnderTraffic(List<Machine> machines) {

@@ -1,6 +1,5 @@
 package io.cleave.server.log.sim;
 
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.sim.Seeds;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
@@ -16,6 +15,11 @@ class ZoneSimulationTest {
     }
 
     @Test
+    void anHeirDoesNotWaitForTheCopyInTheFailedWritersZone() throws IOException {
+        Seeds.runAll(6, REPLAY + "anHeir*", (seed, trace) -> new ZoneLoss(seed, trace).runWithAReadAfterTheLoss());
+    }
+
+    @Test
     void everyOtherFaultEndsWithCopiesInThreeZones() throws IOException {
         Seeds.runAll(300, REPLAY + "every*", LogSimulation::runInZones);
     }
@@ -28,10 +32,6 @@ class ZoneSimulationTest {
     @Test
     void logsThatBeganWithTwoZonesDownNeedOnlyOneOfThem() throws IOException {
         Seeds.runAll(
-                8,
-                REPLAY + "logs*",
-                (seed, trace) -> KnownBug.stillShows(
-                        "second-zone-forgets-standby",
-                        () -> new ZoneLoss(seed, trace, 4, 4).runWithRestartsInTheLastZone()));
+                8, REPLAY + "logs*", (seed, trace) -> new ZoneLoss(seed, trace, 4, 4).runWithRestartsInTheLastZone());
     }
 }

@@ -6,6 +6,7 @@ import static io.cleave.server.store.MemberStatus.Trust.FOUNDING;
 import static io.cleave.server.store.MemberStatus.Trust.RESTARTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.server.store.MemberStatus;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -73,6 +74,15 @@ class StartupPollTest {
         assertThat(restarted(3, 3).isConclusive()).isTrue();
         assertThat(restarted(5, 3).isConclusive()).isFalse();
         assertThat(restarted(5, 4).isConclusive()).isTrue();
+    }
+
+    @Test
+    void aRestartedMemberAndOneThatKeptRunningAreEnough() {
+        StartupPoll oneZoneBack = rollCall(List.of(Fate.HOLDS_IT, Fate.LAGS_AND_RESTARTED, Fate.HOLDS_IT_AND_IS_AWAY));
+
+        KnownBug.stillShows(
+                "restarted-member-waits-for-second-zone",
+                () -> assertThat(oneZoneBack.isConclusive()).isTrue());
     }
 
     @Test

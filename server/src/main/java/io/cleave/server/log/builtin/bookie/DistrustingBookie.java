@@ -210,7 +210,7 @@ public final class DistrustingBookie extends PlainBookie {
         return low;
     }
 
-    private boolean mayHoldAny(long ledgerId, long lowest, long highest) throws IOException {
+    public boolean mayHoldAny(long ledgerId, long lowest, long highest) throws IOException {
         try {
             Optional<ByteBuf> last = store.readLast(ledgerId, highest);
             boolean holds = last.filter(entry -> Envelope.idOf(entry) >= lowest).isPresent();

@@ -6,6 +6,7 @@ import io.cleave.server.log.builtin.wire.BookieAnswer;
 import io.cleave.server.log.builtin.wire.Bookies;
 import io.cleave.server.log.builtin.wire.EntryIds;
 import io.cleave.server.log.builtin.wire.Envelope;
+import io.cleave.server.log.builtin.wire.UnreadableCopies;
 import io.cleave.server.log.chain.Copy;
 import io.cleave.server.log.chain.Ledger;
 import java.io.IOException;
@@ -96,7 +97,7 @@ final class LedgerRecovery {
                             keep(entry, answers);
                             examineFrom(entry + 1);
                         }
-                        case ABSENT -> endAt(entry);
+                        case ABSENT -> endUnlessUnreadable(entry, answers);
                         case UNDECIDED -> giveUpOn(entry, answers);
                     }
                 })
@@ -159,6 +160,23 @@ final class LedgerRecovery {
                 }));
     }
 
+    /** The verdict allows for one bad disk. If one has been replaced, another that can't read the entry may have its last copy. */
+    private void endUnlessUnreadable(long entry, Map<Integer, BookieAnswer> answers) {
+        Table table = bookies.table();
+        if (ledger.copies().stream().noneMatch(copy -> copy.isReplaced(table))) {
+            endAt(entry);
+            return;
+        }
+        List<Integer> unsure = answers.entrySet().stream()
+                .filter(answer -> answer.getValue().kind() == BookieAnswer.Kind.MAY_HAVE_LOST)
+                .map(Map.Entry::getKey)
+                .toList();
+        UnreadableCopies.objection(unsure, ledger.id(), entry, bookies)
+                .thenAcceptAsync(
+                        why -> why.ifPresentOrElse(ended::completeExceptionally, () -> endAt(entry)), bookies.loop())
+                .exceptionally(Bugs::report);
+    }
+
     private void endAt(long end) {
         CompletableFuture.allOf(writtenBack.toArray(CompletableFuture<?>[]::new))
                 .thenRun(() -> ended.complete(ledger.endingAt(end, place -> stamp.everywhere())))
@@ -167,6 +185,12 @@ final class LedgerRecovery {
 
     /** A standby need not say that it lacks an entry, since its having one made none durable. */
     private RecoveryVerdict verdict(Map<Integer, BookieAnswer> answers) {
+        if (ledger.countedNodes().size() < quorum) {
+            // With two standbys nothing became durable, so no disk can hold the last copy of an acknowledged entry.
+            return answers.values().stream().anyMatch(BookieAnswer::has)
+                    ? RecoveryVerdict.PRESENT
+                    : RecoveryVerdict.ABSENT;
+        }
         boolean writtenOff = ledger.isWrittenOff(bookies.table());
         List<Integer> judges = writtenOff ? nodes : ledger.countedNodes();
         List<BookieAnswer.Kind> kinds = answers.entrySet().stream()

@@ -46,7 +46,7 @@ final class MovedLedger {
                 .map(Member::id)
                 .toList();
         int tooMany = open.hasLostItsDisks(table) ? 1 : Ledger.COPIES;
-        return UnheardNodes.besides(asked, open.id(), bookies)
+        return UnheardNodes.besides(asked, open, /* isRestored= */ true, bookies)
                 .thenCompose(unheard -> unheard.size() >= tooMany
                         ? CompletableFuture.failedFuture(UnheardNodes.waitingFor(unheard, open.id()))
                         : CompletableFuture.completedFuture(found));

@@ -27,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -220,9 +221,9 @@ public final class EntryReader {
                 Copy copy = ledger.copyToRead(entry, i);
                 Source source = new Source(ledger.id(), copy.node());
                 if (!read.awaited.contains(source)) {
-                    // Whole entries are read by heirs, so the writer's own bookie is probably down.
+                    // Whole entries are read by heirs, for whom the writer has probably failed.
                     boolean likelySlow = slowAt.containsKey(copy.node())
-                            || (!EntryIds.isRecord(read.key.id()) && copy.node() == Ledger.writer(ledger.id()));
+                            || (!EntryIds.isRecord(read.key.id()) && ledger.mayBeDownToo(copy, bookies.table()));
                     (likelySlow ? slow : entry < copy.whole() ? read.untried : doubtful).add(source);
                 }
             }
@@ -328,9 +329,10 @@ public final class EntryReader {
 
     private boolean mayStaySilent(Read read, Source source) {
         return chains.remembered(read.key.logId())
-                .ledger(source.ledgerId())
-                .filter(ledger -> ledger.doesWithout(source.node(), bookies.table()))
-                .isPresent();
+                        .ledger(source.ledgerId())
+                        .filter(ledger -> ledger.doesWithout(source.node(), bookies.table()))
+                        .isPresent()
+                && Objects.requireNonNull(bookies.table().member(source.node())).isRetired();
     }
 
     /** Notes that one more bookie lacks the entry. That all do is final only once an operator has said why. */
@@ -377,7 +379,7 @@ public final class EntryReader {
                 .filter(ledger -> elsewhere(read, ledger).allMatch(read.lacking::contains));
     }
 
-    /** Since a backup, the ledger may have moved to a node that is away, or that the restored table doesn't even list. */
+    /** The last copy may be on a node that is away, or that a restored table doesn't even list. */
     private void giveUp(Read read, Source source, RuntimeException forGood) {
         long ledgerId = source.ledgerId();
         List<Integer> answered = read.lacking.stream()
@@ -385,16 +387,12 @@ public final class EntryReader {
                 .map(Source::node)
                 .toList();
         CompletableFuture<byte[]> result = finish(read);
-        if (chains.isRestored(ledgerId)) {
-            UnheardNodes.besides(answered, ledgerId, bookies)
-                    .thenAcceptAsync(
-                            unheard -> result.completeExceptionally(
-                                    unheard.isEmpty() ? forGood : UnheardNodes.waitingFor(unheard, ledgerId)),
-                            bookies.loop())
-                    .exceptionally(Bugs::report);
-        } else {
-            result.completeExceptionally(forGood);
-        }
+        // One that has expired meanwhile has no copies.
+        Ledger ledger = chains.remembered(read.key.logId()).ledger(ledgerId).orElse(Ledger.on(ledgerId, List.of()));
+        UnheardNodes.objection(answered, ledger, EntryIds.entryOf(read.key.id()), chains.isRestored(ledgerId), bookies)
+                .thenAcceptAsync(
+                        why -> result.completeExceptionally(why.isPresent() ? why.get() : forGood), bookies.loop())
+                .exceptionally(Bugs::report);
         startQueued();
     }
 

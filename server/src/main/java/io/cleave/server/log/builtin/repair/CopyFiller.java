@@ -94,10 +94,7 @@ public final class CopyFiller {
             }
             whole = ledger.holes().skip(upTo);
         }
-        // The check after a restart reads no entry, which is no scrub.
-        long scrubbedAt = ledger.copyOn(target.id()).map(Copy::scrubbedAtAgeMs).orElse(ledger.ageMs());
-        return Optional.of(
-                new Copy(target.id(), whole, table.version(), scrubbedAt, ledger.diskAfterRepair(target, whole)));
+        return Optional.of(ledger.afterRepair(target, whole, table.version()));
     }
 
     /** Whether the bookie says so. It may have lost its disk, or found damage, while it was being filled. */

@@ -7,6 +7,7 @@ import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.wire.Bookies;
 import io.cleave.server.log.builtin.wire.EntryIds;
+import io.cleave.server.log.builtin.wire.UnheardNodes;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Holes;
 import io.cleave.server.log.chain.Ledger;
@@ -38,12 +39,15 @@ final class HoleFinder {
         }
         List<Integer> holders = Stream.concat(ledger.nodes().stream(), ledger.otherLiveNodes(table).stream())
                 .toList();
+        if (!scheduler
+                .await(UnheardNodes.besides(holders, ledger, chains.isRestored(ledger.id()), bookies))
+                .isEmpty()) {
+            return Optional.empty();
+        }
         List<Long> nextHeld = scheduler.await(Futures.all(
                 holders,
                 node -> bookies.read(node, ledger.id(), EntryIds.firstHeld(gone.entry + 1))
-                        .thenApply(answer -> answer.has()
-                                ? Longs.fromByteArray(answer.payload())
-                                : ledger.doesWithout(node, table) ? ledger.end() : gone.entry)));
+                        .thenApply(answer -> answer.has() ? Longs.fromByteArray(answer.payload()) : gone.entry)));
         long to = nextHeld.stream().reduce(ledger.end(), Math::min);
         return to > gone.entry ? Optional.of(new Holes.Run(gone.entry, to, isReclaimed)) : Optional.empty();
     }

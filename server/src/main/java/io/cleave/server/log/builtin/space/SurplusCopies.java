@@ -10,6 +10,7 @@ import io.cleave.server.log.builtin.disk.Stretch;
 import io.cleave.server.log.builtin.repair.CopyMover;
 import io.cleave.server.log.chain.ChainLookup;
 import io.cleave.server.log.chain.ChainStore;
+import io.cleave.server.log.chain.Holes;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.chain.Rotation;
 import io.cleave.server.log.time.Scheduler;
@@ -96,6 +97,7 @@ final class SurplusCopies {
             ChainStore.Stored seen = scheduler.await(chains.fetch(logId));
             Optional<Ledger> surplus = seen.chain().ledger(ledgerId).filter(mover::isSurplus);
             if (surplus.isPresent()
+                    && !hasWhatOthersLack(surplus.get())
                     && mover.isConfirmed(surplus.get())
                     && scheduler.await(chains.replace(logId, seen, seen.chain()))) {
                 store.forget(ledgerId);
@@ -103,6 +105,16 @@ final class SurplusCopies {
         } finally {
             bookie.disown(Ledger.UNKNOWN);
         }
+    }
+
+    /** The other copies count as whole without the ledger's holes, which may have been found while this disk was away. */
+    private boolean hasWhatOthersLack(Ledger ledger) throws IOException {
+        for (Holes.Run hole : ledger.holes().runs()) {
+            if (hole.to() > ledger.first() && bookie.mayHoldAny(ledger.id(), hole.from(), hole.to() - 1)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Deletes the files that forgotten copies have left empty, and those that are partly unused once it has stored the rest again. */

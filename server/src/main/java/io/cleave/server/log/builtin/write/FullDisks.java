@@ -53,10 +53,12 @@ final class FullDisks {
         hadRoomAt.values().removeIf(then -> now - then > ROOM_REMEMBERED_NANOS);
     }
 
-    /** The full bookies of the ensemble, and a few others in turn. */
+    /** The ensemble and, if one of those is full, a few others in turn. */
     List<Integer> nextToProbe(Table table, List<Integer> ensemble) {
-        List<Integer> nodes =
-                new ArrayList<>(ensemble.stream().filter(this::isFull).toList());
+        if (!anyFull(ensemble)) {
+            return ensemble;
+        }
+        List<Integer> nodes = new ArrayList<>(ensemble);
         List<Integer> outsiders = table.members().stream()
                 .filter(member -> member.live() && !ensemble.contains(member.id()))
                 .map(Member::id)

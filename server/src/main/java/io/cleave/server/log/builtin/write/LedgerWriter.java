@@ -148,12 +148,13 @@ final class LedgerWriter {
 
     /** Asks any bookie, in or out of the ensemble, whether its disk has room. */
     void probeForRoom(int node) {
+        boolean wasFull = fullDisks.isFull(node);
         probe(node, false, code -> {
             // An outsider may refuse this ledger, but BookKeeper gets that far only if the disk has room.
-            if (code == Code.OK
-                    || code == Code.TooManyRequestsException
-                    || code == Code.WriteOnReadOnlyBookieException) {
-                noteDiskSpace(node, code == Code.WriteOnReadOnlyBookieException);
+            boolean hadRoom = code == Code.OK || code == Code.TooManyRequestsException;
+            boolean hasFilledSince = !wasFull && fullDisks.isFull(node);
+            if (code == Code.WriteOnReadOnlyBookieException || (hadRoom && !hasFilledSince)) {
+                noteDiskSpace(node, !hadRoom);
             }
         });
     }

@@ -3,6 +3,7 @@ package io.cleave.server.log.builtin.write;
 import com.google.common.collect.Lists;
 import io.cleave.core.Bugs;
 import io.cleave.core.Invariant;
+import io.cleave.core.log.DiskUsage;
 import io.cleave.core.log.Logs;
 import io.cleave.core.metrics.LatencyTotal;
 import io.cleave.core.table.Incarnation;
@@ -48,6 +49,7 @@ public final class LogWriter implements Logs.Writer {
     private final Logs.Listener listener;
     private final RollPolicy policy;
     private final Supplier<Table> tables;
+    private final Supplier<DiskUsage> ownDisk;
     private final ChainStore chains;
     private final AddSender bookies;
     private final LogResources budget;
@@ -77,6 +79,7 @@ public final class LogWriter implements Logs.Writer {
             Logs.Listener listener,
             RollPolicy policy,
             Supplier<Table> tables,
+            Supplier<DiskUsage> ownDisk,
             ChainStore chains,
             AddSender bookies,
             LogResources budget,
@@ -86,6 +89,7 @@ public final class LogWriter implements Logs.Writer {
         this.listener = listener;
         this.policy = policy;
         this.tables = tables;
+        this.ownDisk = ownDisk;
         this.chains = chains;
         this.bookies = bookies;
         this.budget = budget;
@@ -191,7 +195,9 @@ public final class LogWriter implements Logs.Writer {
         FullDisks disks = policy.fullDisks();
         List<Integer> ensemble = ledger.quorum().ledger().nodes();
         disks.forgetOld(now);
-        if (disks.anyFull(ensemble) && now >= probeAt) {
+        // Disks fill together, and a log that writes nothing meets no refusal.
+        boolean isRoomScarce = disks.anyFull(ensemble) || ownDisk.get().level() != DiskUsage.Level.OK;
+        if (isRoomScarce && now >= probeAt) {
             probeAt = now + FullDisks.PROBE_INTERVAL_NANOS;
             disks.nextToProbe(tables.get(), ensemble).forEach(ledger::probeForRoom);
         }

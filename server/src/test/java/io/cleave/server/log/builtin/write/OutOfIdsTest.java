@@ -3,6 +3,7 @@ package io.cleave.server.log.builtin.write;
 import static io.cleave.server.log.LogCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.log.DiskUsage;
 import io.cleave.core.log.Logs;
 import io.cleave.core.metrics.LatencyTotal;
 import io.cleave.core.table.Incarnation;
@@ -40,6 +41,7 @@ class OutOfIdsTest {
                             listener,
                             policy,
                             cluster.members::table,
+                            () -> DiskUsage.UNKNOWN,
                             cluster.chains,
                             cluster.newAddLinks(),
                             LogResources.of(new Config(Map.of("small", "true"))),

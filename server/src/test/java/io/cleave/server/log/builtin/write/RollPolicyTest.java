@@ -21,7 +21,7 @@ class RollPolicyTest {
         assertThat(policy.next(members.table(), writing, 0, 0, 0)).isEmpty();
         assertThat(policy.fullDisks()
                         .nextToProbe(members.table(), writing.ledger().nodes()))
-                .containsExactlyInAnyOrder(0, 1, 4);
+                .containsExactlyInAnyOrder(0, 1, 2, 3, 4);
 
         policy.fullDisks().note(0, false, 0);
         assertThat(policy.next(members.table(), writing, 0, 0, 0)

@@ -56,6 +56,19 @@ class ZoneDownRollsTest {
     }
 
     @Test
+    void ofTwoEvictedNodesOneCountsAsSoonAsItsBookieStores() {
+        silent.addAll(Set.of(2, 3));
+        members.evict(2).evict(3);
+        writing = begin(policy.first(members.table()).orElseThrow());
+        assertThat(ledger().countedNodes()).hasSize(1);
+
+        silent.remove(4);
+        writeFor(300);
+
+        assertThat(ledger().countedNodes()).hasSize(2).contains(4);
+    }
+
+    @Test
     void ordinaryRollsDoNotLengthenTheWaitForAHungDisk() {
         for (int roll = 0; roll < 6; roll++) {
             policy.endLedger();

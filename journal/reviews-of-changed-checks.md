@@ -1,0 +1,74 @@
+# Reviews of changed checks
+
+A changed check must be as strict as the one that it replaces. This is a model's independent review: the model wrote none of the changes that it judged, and judged them by reading.
+It covers existing tests from b97a09d1 to c95c9bbf, with 777b8052 and 625fffb2, and the lab's audits since af9bb1b. Changes that only add a case or follow a signature aren't listed. Nobody else has reviewed its own repairs.
+
+## Narrower
+
+| check | how | outcome |
+| --- | --- | --- |
+| `lab/upgrade.sh` | The clients that delete and edit rest during each roll at level 1. Nothing there checks such changes in a mix of builds, or that a refused one does nothing. | Mended. They keep asking, and are excused only from progress during the roll. `SingleChanges` checks that a refused change did nothing. Those clients couldn't do that themselves, since in a mix one of their earlier attempts has nearly always gone unanswered. One run from 5ad369d with seed 2 passed, with 1,189,408 records read back and over 560 refusals checked. Two before it failed by mistakes of the new check: it asked for ends that the audit's rules knew nothing of, and it didn't expect the documented refusal at an old gateway. |
+| `LogAudit` | A whole copy needn't have the entries in a hole, and most simulations took any hole on trust. | Mended: no hole may cover an entry that a remaining disk has synced. No bug was planted to try that. |
+| `WideFetchTest` | It stopped checking high watermarks. | Mended. |
+| `FetchRouterTest` | `leaveBehind` and one case allow 310 ms for an answer that was due at once. | Each case now demands either no wait or exactly 300 ms. Only a reader that needs every partition waits, which is [the cost of a fix](bugs/home-gives-no-high-watermark.md). |
+| `ClientTest` | A client that asks in version 4 and isn't Sarama is no longer shown to get no home. | The row is back, with the home that the same fix gives it on purpose. Six new cases show who gets none. |
+
+## As strict, or stricter
+
+| check | why |
+| --- | --- |
+| `ClientFault`, `ProduceScript`, `ReusedSequenceTest` | They demand a refusal and one copy where they expected a duplicate. A new epoch with new records must still be stored. |
+| `ProducerMemoryTest` | The marked case had a new epoch and a new timestamp, as a healthy producer's batch has. It now retries as kafkajs does. A retry with both new is still stored. |
+| `MachineHealthTest`, `RoundsTest`, `TopicLimitTest`, `GroupSharesTest`, `GivenUpWriterTest`, `ReclaimedLedgerTest` | What is fixed is asserted, and what is left has a marked case. |
+| `SwallowedBugsTest`, for a marked case of `WatchdogTest` | It demands a halt in six places. Its futures have the guards attached, so it doesn't show that a future without one halts the process. |
+| `StartingPointsTest` | One heartbeat went from a case, which still demands a refused attempt and exactly one more. |
+| `GatewayIT`, `HomeNodeIT`, `MigrationIT`, `FormerCoordinatorIT`, `DescribeTopicsScript` | Each demands more: an error beside -1, order, a group that is left out by default, a marked case, one more setting. |
+| `SlowRewriteTest`, `ZoneLoss`, `SecondSiteIT`, `BookKeeperLogsTest`, `SizeLimitTest`, the fake disks | Code moved, or gained an option. Existing cases keep their bounds and seeds. |
+| `LogExamplesTest` | The kind that it excuses has `EarlyNodeExamplesTest`. |
+| `two-zones`, `TransactionWriter` | The first zone is killed every second time, except for its store member. Broken handshakes are no longer excused. |
+| the script `huge-record-wedges-feed` | It waits for partitions to settle, so that it kills the feed's real owner. Its verdict is unchanged. |
+| the script `deletion-overtakes-new-feed` | All 200 trims must be confirmed. A repeated trim comes later, but the deletions race as before. |
+| the script `migrated-group-skips` | Its load and verdict are unchanged. It follows the guide's new steps, so it says nothing of a migration without `cleave mirror offsets`. |
+| the script `size-limit-counts-spares` | Its volumes are larger, since a small one no longer has files that are kept as spares. It still demands two spares on each node, and its load and verdict are unchanged. |
+| the script `size-limit-held-up-by-quiet-log` | It asks for metadata without a client id, so that it is shown the owners and not a home. Its load and verdict are unchanged. |
+| the script `late-offset-delete` | Its client repeats a deletion that timed out, which the gateway no longer does. Both calls must still succeed, and its verdict is unchanged. |
+| the script `late-delete-records` | Its appends have a connection of their own, and make a new one after an error. They must get the same offset, and its verdict is unchanged. |
+| the script `cached-rot-never-repaired` | It too asks for metadata without a client id, and nothing else differs. Its author ran it on 3aceeb6, where it shows the bug, and another model read it. |
+| the rig of the scripts in `stress` | It greets on a secure connection too, as it did on a plain one, for the same reason. No verdict changed. |
+
+The replaced scripts were only read. This review didn't run them on the builds that had their bugs.
+
+`LeaderChangesTest` was deleted, and `NewLeadersTest` has its marked case. The two weren't compared case by case.
+
+## Checks that had been weakened earlier
+
+| check | now |
+| --- | --- |
+| A flood of 70,000 commits | `CommitFloodTest` has it again, with work measured by allocation. It failed at first, [for a bug](bugs/commits-grow-dearer.md). Its held commits would change an offset, since one that changes nothing is now served, with or without a flood. |
+| A deletion of 100,000 groups | `WideChangesTest` checks its answers again. **Linear work is not shown.** A bound of twice the bytes for each group failed: 37.9 KB, against 12.0 KB for 2,000 groups. A profile put the excess in checkpoints of the tombstones. That bound isn't in the test. |
+| The stamp of a replayed receipt | `FeedExamplesTest.aReplayedReceiptGivesItsMemberANewStamp` fails when the replay keeps the old stamp. |
+| The bounds of `KeptSimulationTest` | Cleaning has its plain 90 s again, and took at most 54 s in 1,200 seeds. Rounds keep their allowance for reads: five of those seeds took 31 to 43 s, each reading over 11,000 records one at a time. |
+| `two-zones`, and the excuse for broken handshakes | Both are put back, as above. The note that came with them spoke of five more changes without a second review. It didn't name them, and **they were never identified**. |
+| Drained nodes in the simulations of an older store | [Undone](bugs/older-store-passes-weaker-checks.md), by a fix to the system. |
+| `ForkBesideOriginalTest` and `DisksIT` | They show a running coordinator's check and a first start on a full disk again. Those two changes were read for this page, and are as strict as the originals. |
+| A tester's two unreviewed fixes, to [the watchdog](bugs/session-end-stops-node.md) and to [lists of groups](bugs/group-list-empty-after-short-eviction.md) | Read for this page, and no fault was found. The first spares only ZooKeeper's own threads, and the second can only make more nodes give their groups. |
+
+`ErasureSimulationTest.faultsDelay…` is new. Its first draft used the bound for moves, three eighths of the retention, and failed in 5 of 6 seeds. The manual adds an eighth for each change of owner, and the time when nobody serves,
+so the test now does too. It passed 100 seeds, and fails in 3 of 6 if the stored ages are dropped. With frequent faults that bound is loose: an owner that changes within every eighth of the retention, or within 10 minutes if that is less, counts no time at all.
+
+## A later review
+
+Another model, which wrote neither change, judged these two.
+
+**`ReplayAudit` lets a replay date a producer's last write a second later. The product is right, and the check stays.** With the old check, seed 100779 of `FamilySimulationTest` fails by that one field alone: 1800000038 against 1800000037.
+An owner dates a write as it serves it, but the log has only the time at which the entry was sealed. Equal dates would need a time in each record. The check still fails for an earlier date, which is the harmful direction, and for one that is two seconds later.
+Every use of the date was read. A later one keeps a producer longer, widens by a second the minute in which a doubtful retry is refused, and shows in DescribeProducers. None lets a retry be stored.
+The check is stricter than the product: an entry that stays open for over a second, behind stalled writes, could fail it without a bug.
+
+**Five rigs ask for metadata without a client id. That hides nothing that their scripts are meant to show.** They are those of `kept` and `storage` in the newer findings, and of `control`, `security` and `storage` in the older. This was judged by reading.
+
+- Their scripts take the leader for the owner, in order to kill it, damage its disk or write to it. With an id they are shown [a home](home-nodes.md), and would aim at the wrong node. Without one they get the answer that they were written for.
+- No script there gives a Metadata request an id of its own choosing, and all other requests keep their ids. No verdict changed.
+- They no longer pass through a home, so they say nothing of homes. That includes the Metadata request with 500,000 tags in `odd-requests`. `HomeNodeIT` and the clients' own tests cover homes.
+- A home is a right answer for a client that keeps one id. **One that asks for metadata under one id and appends under another is refused for as long as its home isn't the owner,** since a home serves only the ids that were sent to it.
+  The rig of `kept` did that, with a new id for each request. It takes a client that names no software, and no supported client is known to change its id.
