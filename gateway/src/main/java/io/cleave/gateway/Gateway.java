@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,7 +43,8 @@ public final class Gateway implements Monitored, AutoCloseable {
         this.options = options;
         // Half of what requests that arrive whole may take, so that those are still admitted.
         long crowdedBytes = options.limits().requestBytes() / 4;
-        sessions = new Sessions(options, PauseDetector.startedOn(pauseThread), crowdedBytes, false);
+        sessions = new Sessions(
+                options, PauseDetector.startedOn(pauseThread), crowdedBytes, false, UnaryOperator.identity());
         upstreams = sessions.upstreams;
         cluster = new ClusterProbe(sessions.queryThread, options.bootstrap());
         isolation = new Isolation(upstreams::knownNodes, node -> ClusterProbe.connects(loginThread, node));

@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 
 /** The threads, memory and connections to the cluster that all of a gateway's clients share, whichever port they come to. */
 final class Sessions implements InnerGateway {
@@ -29,8 +30,16 @@ final class Sessions implements InnerGateway {
     private final MemoryPools budgets;
     final Upstreams upstreams;
 
-    /** @param crowdedBytes when unanswered appends take more, those for a stalled owner fail at once */
-    Sessions(GatewayOptions options, PauseDetector pauses, long crowdedBytes, boolean isInNode) {
+    /**
+     * @param crowdedBytes when unanswered appends take more, those for a stalled owner fail at once
+     * @param dialled where it finds a node with the given advertised address
+     */
+    Sessions(
+            GatewayOptions options,
+            PauseDetector pauses,
+            long crowdedBytes,
+            boolean isInNode,
+            UnaryOperator<Address> dialled) {
         this.pauses = pauses;
         budgets = MemoryPools.of(options.limits());
         upstreams = new Upstreams(new Upstream.Shared(
@@ -43,7 +52,8 @@ final class Sessions implements InnerGateway {
                 crowdedBytes,
                 new MemoryPool(Runtime.getRuntime().maxMemory() / 8),
                 new FetchMemory(options.limits()),
-                isInNode));
+                isInNode,
+                dialled));
     }
 
     @Override

@@ -35,6 +35,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,7 +83,8 @@ final class Upstream implements ClientListener {
             long crowdedBytes,
             MemoryPool waitingGroupBytes,
             FetchMemory fetchMemory,
-            boolean isInNode) {}
+            boolean isInNode,
+            UnaryOperator<Address> dialled) {}
 
     private final Shared shared;
 
@@ -101,6 +103,8 @@ final class Upstream implements ClientListener {
                         .withToken(token, this::loginAnswered);
         appendEngine = new ClientLoop(shared.appendThread(), nodes, this, login);
         queryEngine = new ClientLoop(shared.queryThread(), nodes, this, login);
+        appendEngine.dialVia(shared.dialled());
+        queryEngine.dialVia(shared.dialled());
         // A node's answer is in memory several times over before any budget can count it.
         queryEngine.limitResponses(Runtime.getRuntime().maxMemory() / 8);
         if (token != null) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -44,7 +45,8 @@ class UpstreamsTest {
                 Long.MAX_VALUE,
                 new MemoryPool(1),
                 new FetchMemory(Limits.SMALL),
-                false));
+                false,
+                UnaryOperator.identity()));
         Upstream upstream = upstreams.acquire(Optional.empty());
         RingNews.tell(
                 upstream.queryEngine,

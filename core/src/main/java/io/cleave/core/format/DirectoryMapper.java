@@ -93,6 +93,10 @@ final class DirectoryMapper {
                     .setMember(passed.member());
         } else if (directory instanceof Directory.WillYouRoute question) {
             proto.setWillYouRoute(RoutingMapper.toProto(question));
+        } else if (directory instanceof Directory.AskKafkaPort question) {
+            proto.getAskKafkaPortBuilder().setId(question.id());
+        } else if (directory instanceof Directory.KafkaPort answer) {
+            proto.getKafkaPortBuilder().setId(answer.id()).setPort(answer.port());
         } else if (directory instanceof Directory.AskRefusals question) {
             proto.setAskRefusals(RoutingMapper.toProto(question));
         } else if (directory instanceof Directory.Refusals answer) {
@@ -171,6 +175,11 @@ final class DirectoryMapper {
                         proto.getPassedHeartbeat().getMember(),
                         proto.getPassedHeartbeat().getGeneration());
             case WILL_YOU_ROUTE -> RoutingMapper.fromProto(proto.getWillYouRoute());
+            case ASK_KAFKA_PORT ->
+                new Directory.AskKafkaPort(proto.getAskKafkaPort().getId());
+            case KAFKA_PORT ->
+                new Directory.KafkaPort(
+                        proto.getKafkaPort().getId(), proto.getKafkaPort().getPort());
             case ASK_REFUSALS -> RoutingMapper.fromProto(proto.getAskRefusals());
             case REFUSALS -> RoutingMapper.fromProto(proto.getRefusals());
             case ROUTING_ANSWER ->

@@ -78,6 +78,11 @@ public sealed interface Directory extends Message {
 
     record RoutingAnswer(long id, boolean routes) implements Directory {}
 
+    /** Asks a node for the port on which it listens to Kafka's clients, which may not be the one that it advertises. */
+    record AskKafkaPort(long id) implements Directory {}
+
+    record KafkaPort(long id, int port) implements Directory {}
+
     /**
      * Asks the former owner of some ranges whether batches without sequence numbers are still on their way back to a client.
      *

@@ -35,6 +35,7 @@ import io.cleave.server.kafka.fetch.Watches;
 import io.cleave.server.kafka.group.GroupApis;
 import io.cleave.server.kafka.group.HeartbeatRelay;
 import io.cleave.server.kafka.home.HomeNodes;
+import io.cleave.server.kafka.home.InnerAddresses;
 import io.cleave.server.kafka.home.InnerGatewayFactory;
 import io.cleave.server.kafka.login.KafkaPort;
 import io.cleave.server.kafka.memory.AppendGate;
@@ -192,13 +193,16 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         groupApis = thread -> new GroupApis(groups, shares, relay, directory, tables, thread);
         Optional<Keys> keys = context.config().keys();
         authenticator = keys.map(own -> authenticatorOf(context, own));
+        InnerAddresses inner = new InnerAddresses(self, listenOn, tables, context.peers());
+        context.peers().on(Directory.class, inner::receive);
         homes = new HomeNodes(
                 self,
                 tables,
                 context.peers(),
+                inner,
                 ServiceLoader.load(InnerGatewayFactory.class)
                         .findFirst()
-                        .map(provider -> provider.create(self.kafka(), keys, limits.halved(), pauses)));
+                        .map(provider -> provider.create(self.kafka(), inner::toDial, keys, limits.halved(), pauses)));
         context.peers().on(Directory.class, homes::receive);
         newLeaders = new NewLeaders(context.peers(), tables, homes::connectsTo);
         context.peers().on(Directory.class, newLeaders::receive);

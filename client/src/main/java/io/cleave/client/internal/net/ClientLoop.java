@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +57,7 @@ public final class ClientLoop {
     private volatile @Nullable String clusterId;
     private @Nullable Address lastStranger;
     private volatile int maxResponseBytes = 128 << 20;
+    private volatile UnaryOperator<Address> dialled = UnaryOperator.identity();
     private volatile long sliceNanos = Activity.NEVER;
 
     /** Where the last step left off, if its time was up. */
@@ -87,6 +89,15 @@ public final class ClientLoop {
     /** For a thread that others share. Once tasks or activities have taken so long, the rest wait while the others have a turn. */
     public void takeTurns(Duration slice) {
         sliceNanos = slice.toNanos();
+    }
+
+    /** From now on, a new connection to a node's address goes where this says. The certificate must still name that address. */
+    public void dialVia(UnaryOperator<Address> addresses) {
+        dialled = addresses;
+    }
+
+    Address toDial(Address node) {
+        return dialled.apply(node);
     }
 
     int maxResponseBytes() {

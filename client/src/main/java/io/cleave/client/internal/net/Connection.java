@@ -84,7 +84,8 @@ final class Connection {
         this.node = node;
         this.engine = engine;
         this.address = address;
-        tryAnotherAddress = HostNames.SYSTEM.onFailure(address);
+        Address dialled = engine.toDial(address);
+        tryAnotherAddress = HostNames.SYSTEM.onFailure(dialled);
         Login login = engine.login();
         ChannelFuture connecting = new Bootstrap()
                 .group(engine.loop())
@@ -103,7 +104,7 @@ final class Connection {
                         opened.pipeline().addLast(new Inbound());
                     }
                 })
-                .connect(address.host(), address.port());
+                .connect(dialled.host(), dialled.port());
         channel = connecting.channel();
         boolean hasSocket = channel instanceof NioSocketChannel;
         connecting.addListener(done -> engine.later(() -> {

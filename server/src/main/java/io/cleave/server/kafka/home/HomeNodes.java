@@ -20,6 +20,8 @@ import io.cleave.server.kafka.wire.ShownLeaders;
 import io.cleave.server.peer.OwnerCalls;
 import io.cleave.server.util.IntervalLimiter;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -61,12 +63,13 @@ public final class HomeNodes implements AutoCloseable {
     private final Supplier<Table> tables;
     private final Network network;
     private final OwnerCalls<Boolean> calls;
+    private final InnerAddresses inner;
     private final Optional<InnerGateway> gateway;
     private final IntervalLimiter warnings = new IntervalLimiter(Duration.ofMinutes(1));
     private final Cache<Long, Boolean> residents =
             CacheBuilder.newBuilder().maximumSize(CLIENTS_KEPT).build();
     private final Supplier<CompletableFuture<Boolean>> probe =
-            Suppliers.memoizeWithExpiration(this::probe, 5, TimeUnit.SECONDS);
+            Suppliers.memoizeWithExpiration(this::probe, 1, TimeUnit.SECONDS);
     private final AtomicBoolean hasReachedNodes = new AtomicBoolean();
 
     /** What closes each connection that is at home here. */
@@ -77,7 +80,13 @@ public final class HomeNodes implements AutoCloseable {
     private volatile boolean isClosed;
 
     /** @param gateway empty if the process has none */
-    public HomeNodes(NodeInfo self, Supplier<Table> tables, Network network, Optional<InnerGateway> gateway) {
+    public HomeNodes(
+            NodeInfo self,
+            Supplier<Table> tables,
+            Network network,
+            InnerAddresses inner,
+            Optional<InnerGateway> gateway) {
+        this.inner = inner;
         this.self = self;
         this.tables = tables;
         this.network = network;
@@ -104,7 +113,10 @@ public final class HomeNodes implements AutoCloseable {
         }
     }
 
-    /** For Metadata and FindCoordinator. Gives the request its {@link KafkaRequest#home}, if it needs one and a node agrees. */
+    /**
+     * For Metadata and FindCoordinator. Gives the request its {@link KafkaRequest#home}, if it needs one. The future fails if no node
+     * agrees, since the client would keep the owners that it was shown, and lose records at their next move.
+     */
     public CompletableFuture<?> findFor(KafkaRequest request) {
         if (!request.client().needsOneBroker()) {
             return CompletableFuture.completedFuture(null);
@@ -113,7 +125,12 @@ public final class HomeNodes implements AutoCloseable {
             // Every client then asks another node.
             return CompletableFuture.failedFuture(new IllegalStateException(UNFIT));
         }
-        return homeFor(request).thenAccept(home -> request.show(new ShownLeaders(home, List.of())));
+        return homeFor(request).thenAccept(home -> {
+            if (home.isEmpty()) {
+                throw new IllegalStateException(UNFIT);
+            }
+            request.show(new ShownLeaders(home, List.of()));
+        });
     }
 
     @Override
@@ -230,9 +247,9 @@ public final class HomeNodes implements AutoCloseable {
 
     /** To its Kafka address. False if this process has no gateway. */
     public CompletableFuture<Boolean> connectsTo(@Nullable Member node) {
-        return node == null || gateway.isEmpty()
+        return node == null
                 ? CompletableFuture.completedFuture(false)
-                : gateway.get().canConnectTo(node.info().kafka());
+                : inner.toDial(node).thenCompose(this::connectsTo);
     }
 
     /** An earlier build would agree without having tried. */
@@ -250,28 +267,50 @@ public final class HomeNodes implements AutoCloseable {
                         (routes, reaches) -> routes && reaches && fitness.isFit());
     }
 
-    /** Behind address translation, the addresses that clients are given may lead nowhere from here. */
+    /** The advertised addresses come first, since a firewall may leave nothing else open. */
     private CompletableFuture<Boolean> probe() {
-        if (gateway.isEmpty()) {
-            return CompletableFuture.completedFuture(false);
-        }
-        CompletableFuture<Boolean> anyOther = tables.get().members().stream()
-                .filter(member -> member.live() && member.id() != self.id())
-                .limit(NODES_PROBED)
-                .map(member -> gateway.get().canConnectTo(member.info().kafka()))
-                .reduce((one, other) -> one.thenCombine(other, Boolean::logicalOr))
-                .orElse(CompletableFuture.completedFuture(true));
-        return gateway.get().canConnectTo(self.kafka()).thenCombine(anyOther, (own, other) -> {
-            if (own && other) {
-                if (!hasReachedNodes.getAndSet(true)) {
-                    NEXT_CHECK.execute(this::checkReach);
-                }
-            } else if (warnings.isDue()) {
-                LOG.warn(
-                        "This node can't connect to the nodes' advertised Kafka addresses, so it can't pass on the requests of"
-                                + " kafkajs and Sarama. Unless another node can, they may lose records when a partition moves.");
-            }
-            return own && other;
-        });
+        List<Member> others = new ArrayList<>(tables.get().members());
+        others.removeIf(member -> !member.live() || member.id() == self.id());
+        Collections.shuffle(others);
+        List<Member> some = others.subList(0, Math.min(NODES_PROBED, others.size()));
+        return reaches(
+                        self.kafka(),
+                        some.stream().map(member -> connectsTo(member.info().kafka())))
+                .thenCompose(advertised -> advertised ? CompletableFuture.completedFuture(true) : probeInside(some))
+                .thenApply(reaches -> {
+                    if (reaches && !hasReachedNodes.getAndSet(true)) {
+                        NEXT_CHECK.execute(this::checkReach);
+                    } else if (!reaches && warnings.isDue()) {
+                        LOG.warn(
+                                "This node can't connect to other nodes' Kafka ports, so it can't pass on the requests of"
+                                        + " kafkajs and Sarama. Unless another node can, they are turned away.");
+                    }
+                    return reaches;
+                });
+    }
+
+    private CompletableFuture<Boolean> probeInside(List<Member> others) {
+        return reaches(
+                        inner.own(),
+                        others.stream().map(member -> inner.of(member).thenCompose(this::connectsTo)))
+                .thenApply(reaches -> {
+                    if (reaches) {
+                        inner.use();
+                    }
+                    return reaches;
+                });
+    }
+
+    /** Whether it connects to itself, and to one of the others if there are any. */
+    private CompletableFuture<Boolean> reaches(Address own, Stream<CompletableFuture<Boolean>> others) {
+        return connectsTo(own)
+                .thenCombine(
+                        others.reduce((one, other) -> one.thenCombine(other, Boolean::logicalOr))
+                                .orElse(CompletableFuture.completedFuture(true)),
+                        Boolean::logicalAnd);
+    }
+
+    private CompletableFuture<Boolean> connectsTo(Address address) {
+        return gateway.map(present -> present.canConnectTo(address)).orElse(CompletableFuture.completedFuture(false));
     }
 }

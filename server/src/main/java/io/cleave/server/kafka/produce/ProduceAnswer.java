@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * request's own names. Kafka's class needs a dozen objects for each. It still writes old versions, and hints at leaders.
  */
 final class ProduceAnswer extends ProduceResponseData {
-    private static final short FIRST_VERSION_WITH_IDS = 13;
     private static final long NONE = -1;
 
     /** An index, an error code, an offset, a time, a log start, no records' errors and no tagged fields. */
@@ -108,7 +107,9 @@ final class ProduceAnswer extends ProduceResponseData {
         for (TopicProduceData topic : topics) {
             int batches = topic.partitionData().size();
             size.addBytes(
-                    version >= FIRST_VERSION_WITH_IDS ? 2 * Long.BYTES : withLength(Utils.utf8Length(topic.name())));
+                    version >= ProduceRequest.FIRST_VERSION_WITH_IDS
+                            ? 2 * Long.BYTES
+                            : withLength(Utils.utf8Length(topic.name())));
             size.addBytes(ByteUtils.sizeOfUnsignedVarint(batches + 1) + 1);
             for (int end = place + batches; place < end; place++) {
                 String message = messageAt(place);
@@ -133,7 +134,7 @@ final class ProduceAnswer extends ProduceResponseData {
         out.writeUnsignedVarint(topics.size() + 1);
         int place = 0;
         for (TopicProduceData topic : topics) {
-            if (version >= FIRST_VERSION_WITH_IDS) {
+            if (version >= ProduceRequest.FIRST_VERSION_WITH_IDS) {
                 out.writeUuid(topic.topicId());
             } else {
                 writeText(out, topic.name());

@@ -11,6 +11,7 @@ import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.protocol.Readable;
 import org.apache.kafka.common.protocol.types.RawTaggedField;
@@ -25,6 +26,8 @@ public record ProduceRequest(
         Relayed.@Nullable Ticket relayTicket,
         @Nullable ProducerTransaction transaction) {
     static final short FIRST_FLEXIBLE_VERSION = 9;
+
+    static final short FIRST_VERSION_WITH_IDS = 13;
 
     /** KIP-890. */
     private static final short FIRST_VERSION_THAT_ADDS_PARTITIONS = 12;
@@ -53,6 +56,11 @@ public record ProduceRequest(
         }
         long entries = 0;
         for (TopicProduceData topic : topics) {
+            if (request.version() >= FIRST_VERSION_WITH_IDS && topic.topicId().equals(Uuid.ZERO_UUID)) {
+                // Java's producer sends this once it has a partition's leader but not its topic's id. It can match no
+                // answer to the request, and would leave its batches open. A lost connection makes it ask for the id.
+                throw new MalformedException("it has a batch for a topic whose id its client doesn't know");
+            }
             entries += Math.max(1, topic.partitionData().size());
         }
         request.memory()
