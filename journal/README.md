@@ -619,3 +619,4 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [What a client repeated while the disks were full was forgotten, so its held copy acted later](bugs/full-disks-forget-repeats.md) | fixed |
 | [With security, aiokafka still stayed at a stand-in](bugs/secure-aiokafka-stays-at-stand-in.md) | fixed |
 | [On full disks, Spring's and kafkajs's groups stopped reading](bugs/full-disks-stop-groups.md) | partly fixed |
+| [A failed TLS handshake ended a store member that had just started](bugs/failed-handshake-ends-store.md) | fixed |

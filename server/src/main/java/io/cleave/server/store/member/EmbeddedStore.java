@@ -10,6 +10,7 @@ import io.cleave.server.metrics.Samples;
 import io.cleave.server.process.FailStop;
 import io.cleave.server.store.MemberStatus;
 import io.cleave.server.store.StoreTls;
+import io.cleave.server.store.ports.ClientPort;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
@@ -19,7 +20,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.apache.zookeeper.metrics.impl.NullMetricsProvider;
-import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ServerMetrics;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
@@ -288,8 +288,7 @@ public final class EmbeddedStore implements Monitored, AutoCloseable {
         member.initConfigInZKDatabase();
         boolean secure = ensemble.keys().isPresent();
         member.setSslQuorum(secure);
-        // Only the Netty server speaks TLS.
-        ServerCnxnFactory clients = secure ? nettyServer() : ServerCnxnFactory.createFactory();
+        ServerCnxnFactory clients = secure ? ClientPort.secure() : ServerCnxnFactory.createFactory();
         clients.configure(ensemble.clientAddress(), ANY_NUMBER_OF_CLIENTS, CONNECTION_BACKLOG, secure);
         if (secure) {
             member.setSecureCnxnFactory(clients);
@@ -298,11 +297,6 @@ public final class EmbeddedStore implements Monitored, AutoCloseable {
         }
         member.initialize();
         return member;
-    }
-
-    private static ServerCnxnFactory nettyServer() throws IOException {
-        System.setProperty(ServerCnxnFactory.ZOOKEEPER_SERVER_CNXN_FACTORY, NettyServerCnxnFactory.class.getName());
-        return ServerCnxnFactory.createFactory();
     }
 
     private static void purge(MemberDisk disk) {

@@ -8,7 +8,6 @@ import io.cleave.server.store.Layout;
 import io.cleave.server.store.MemberStatus;
 import io.cleave.server.store.PortProbe;
 import io.cleave.server.store.StoreRecord;
-import io.cleave.server.store.ports.ClientPort;
 import io.cleave.server.store.ports.ElectionPort;
 import io.cleave.server.store.ports.FollowerPort;
 import io.cleave.server.store.ports.PatientLeader;
@@ -33,9 +32,7 @@ import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.common.X509Exception;
 import org.apache.zookeeper.data.Stat;
 import org.apache.zookeeper.server.ExitCode;
-import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.Request;
-import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
@@ -75,7 +72,6 @@ final class VerifyingPeer extends QuorumPeer {
     private final CatchUpLimit catchUpLimit = new CatchUpLimit();
     private volatile boolean caughtUp;
     private volatile long heardFromLeaderNanos;
-    private @Nullable NettyServerCnxnFactory secureClients;
 
     VerifyingPeer(StatusExchange roll, MemberDisk disk, Refusal refusal, boolean founding) throws IOException {
         this.refusal = refusal;
@@ -329,15 +325,6 @@ final class VerifyingPeer extends QuorumPeer {
     public synchronized void start() {
         ServiceUtils.setSystemExitProcedure(this::explainAndExit);
         super.start();
-        if (secureClients != null) {
-            ClientPort.limitHandshakes(secureClients);
-        }
-    }
-
-    @Override
-    public void setSecureCnxnFactory(ServerCnxnFactory clients) {
-        super.setSecureCnxnFactory(clients);
-        secureClients = (NettyServerCnxnFactory) clients;
     }
 
     @Override

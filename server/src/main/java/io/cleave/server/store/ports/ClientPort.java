@@ -1,11 +1,15 @@
 package io.cleave.server.store.ports;
 
 import io.cleave.server.net.PendingChannels;
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.lang.reflect.Field;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
+import org.apache.zookeeper.server.ServerCnxnFactory;
 
 /** The port for sessions. ZooKeeper's own limit on handshakes refuses newcomers, so it would lock members out. */
 public final class ClientPort extends ChannelInboundHandlerAdapter {
@@ -16,9 +20,18 @@ public final class ClientPort extends ChannelInboundHandlerAdapter {
 
     private ClientPort() {}
 
-    /** Call it once the server listens. */
-    public static void limitHandshakes(NettyServerCnxnFactory server) {
-        server.getParentChannel().pipeline().addFirst(new ClientPort());
+    /** A server that speaks TLS, and is guarded from its first connection on. ZooKeeper offers no hook before it listens. */
+    public static ServerCnxnFactory secure() throws IOException {
+        System.setProperty(ServerCnxnFactory.ZOOKEEPER_SERVER_CNXN_FACTORY, NettyServerCnxnFactory.class.getName());
+        ServerCnxnFactory server = ServerCnxnFactory.createFactory();
+        try {
+            Field bootstrap = NettyServerCnxnFactory.class.getDeclaredField("bootstrap");
+            bootstrap.setAccessible(true);
+            ((ServerBootstrap) bootstrap.get(server)).handler(new ClientPort());
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this version of ZooKeeper opens its port differently", e);
+        }
+        return server;
     }
 
     @Override
