@@ -203,7 +203,7 @@ final class DirectoryMapper {
         };
     }
 
-    private static DirectoryProto.ReadEnds.PartitionRef toProto(PartitionRef partition) {
+    static DirectoryProto.ReadEnds.PartitionRef toProto(PartitionRef partition) {
         return DirectoryProto.ReadEnds.PartitionRef.newBuilder()
                 .setTopic(partition.topic())
                 .setIndex(partition.index())
@@ -212,7 +212,7 @@ final class DirectoryMapper {
                 .build();
     }
 
-    private static PartitionRef fromProto(DirectoryProto.ReadEnds.PartitionRef proto) {
+    static PartitionRef fromProto(DirectoryProto.ReadEnds.PartitionRef proto) {
         return new PartitionRef(proto.getTopic(), proto.getIndex(), proto.getHash(), proto.getLife());
     }
 

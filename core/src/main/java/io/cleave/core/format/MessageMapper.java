@@ -1,5 +1,6 @@
 package io.cleave.core.format;
 
+import io.cleave.core.protocol.Passed;
 import static io.cleave.core.format.Format.map;
 
 import com.google.protobuf.ByteString;
@@ -37,6 +38,8 @@ final class MessageMapper {
             proto.setRecords(toProto(records));
         } else if (message instanceof Relayed relayed) {
             proto.setRelayed(RelayMapper.toProto(relayed));
+        } else if (message instanceof Passed passed) {
+            proto.setPassed(PassedMapper.toProto(passed));
         } else if (message instanceof Fed fed) {
             proto.setFed(FedMapper.toProto(fed));
         } else if (message instanceof Carried carried) {
@@ -59,6 +62,7 @@ final class MessageMapper {
             case DIRECTORY -> DirectoryMapper.fromProto(proto.getDirectory());
             case RECORDS -> fromProto(proto.getRecords());
             case RELAYED -> RelayMapper.fromProto(proto.getRelayed());
+            case PASSED -> PassedMapper.fromProto(proto.getPassed());
             case FED -> FedMapper.fromProto(proto.getFed());
             case CARRIED -> CarriedMapper.fromProto(proto.getCarried());
             case TRANSACTED -> TransactedMapper.fromProto(proto.getTransacted());

@@ -11,14 +11,18 @@ public final class RecentMoves {
     /** By then Kafka's clients have refreshed their metadata of their own accord. */
     private static final Duration KEPT = Duration.ofMinutes(6);
 
-    private static final int MOST = 1024;
+    private static final int MOST = 8192;
 
-    public record Move(HashRange range, int from, long atNanos) {}
+    /** @param epoch the ring version that made it */
+    public record Move(HashRange range, Incarnation from, long epoch, long atNanos) {}
 
     private final Deque<Move> moves = new ArrayDeque<>();
     private Table known = Table.UNSEEDED;
 
     public synchronized void note(Table table, long nowNanos) {
+        if (table.version() < known.version()) {
+            return;
+        }
         if (known.version() != 0 && table.ringVersion() > known.ringVersion()) {
             for (Partition partition : table.partitions()) {
                 if (partition.epoch() > known.ringVersion()) {
@@ -42,9 +46,9 @@ public final class RecentMoves {
         HashRange range = partition.range();
         int first = HashRange.floorIndex(all, Partition::range, range.first());
         for (int i = first; i < all.size() && all.get(i).range().overlaps(range); i++) {
-            int from = all.get(i).owner().node();
-            if (from >= 0 && from != partition.owner().node()) {
-                moves.addFirst(new Move(range.intersection(all.get(i).range()), from, nowNanos));
+            Incarnation from = all.get(i).owner();
+            if (from.node() >= 0 && from.node() != partition.owner().node()) {
+                moves.addFirst(new Move(range.intersection(all.get(i).range()), from, partition.epoch(), nowNanos));
             }
             if (moves.size() > MOST) {
                 moves.removeLast();

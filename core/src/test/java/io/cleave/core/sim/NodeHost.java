@@ -1,5 +1,8 @@
 package io.cleave.core.sim;
 
+import java.util.SplittableRandom;
+import io.cleave.core.protocol.Passed;
+import io.cleave.core.passing.Passing;
 import io.cleave.core.group.ClientsChange;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.node.Node;
@@ -64,6 +67,9 @@ public final class NodeHost extends FollowingHost {
     @SuppressWarnings("NullAway.Init") // Every host is started as soon as it is made.
     private Node node;
 
+    @SuppressWarnings("NullAway.Init")
+    private Passing passing;
+
     private long versionGiven;
     private long wakeAt;
 
@@ -127,6 +133,10 @@ public final class NodeHost extends FollowingHost {
         return node.transactors();
     }
 
+    Passing passing() {
+        return passing;
+    }
+
     /** As on SIGTERM: it hands over for as long as that is worth it, exits, and is started again after a while. */
     void stopAndStart(long timeout, long downFor) {
         Runnable exit = () -> {
@@ -147,6 +157,7 @@ public final class NodeHost extends FollowingHost {
         runOnDisk(self.disk());
         super.boot();
         node = newNode(self);
+        passing = new Passing(node, this, this::table, this, new SplittableRandom(((long) id() << 32) + life()));
         versionGiven = 0;
         wakeAt = Long.MAX_VALUE;
     }
@@ -155,6 +166,8 @@ public final class NodeHost extends FollowingHost {
     protected void receive(Address from, Message message) {
         if (message instanceof Gossip gossip) {
             follower().receive(from, gossip);
+        } else if (message instanceof Passed passed) {
+            passing.receive(from, passed);
         } else if (message instanceof Directory.Manage manage) {
             if (manage.orders().stream().allMatch(TopicOrder::isWellFormed)) {
                 node.manage(manage.orders(), results -> send(from, new Directory.Managed(manage.id(), results)));
@@ -173,6 +186,7 @@ public final class NodeHost extends FollowingHost {
         if (table.version() > versionGiven) {
             world.trace(() -> this + " has table " + table.version());
             versionGiven = table.version();
+            passing.tableChanged(table);
             node.tableChanged(table);
             if (node.displacedBy()
                     .filter(other -> !other.peer().equals(address()))
@@ -182,6 +196,7 @@ public final class NodeHost extends FollowingHost {
                 return;
             }
         }
+        passing.runsAs(node.incarnation().orElse(Incarnation.NONE));
         // Sometimes other tasks get in before the tick, as when the real thread takes a batch from its mailbox.
         wakeIn(world.chance(0.2) ? world.random.nextLong(MAX_BATCHING) : node.tick() - nanos());
         cluster.logs.afterTask(this, node);

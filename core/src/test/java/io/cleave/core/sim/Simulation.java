@@ -1,5 +1,8 @@
 package io.cleave.core.sim;
 
+import io.cleave.core.topic.Append;
+import java.util.stream.LongStream;
+import java.util.List;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 
@@ -15,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class Simulation {
     /** What a run got to do, which shows that passing means something. */
     record Reach(Set<ProtocolStep> moments, int acknowledged, long commits, int refusedWrites, long endedAtNanos) {}
+
+    /** No other producer has this id. */
+    private static final long DIRECT_PRODUCER = 1L << 40;
 
     private Simulation() {}
 
@@ -34,6 +40,10 @@ final class Simulation {
         }
         cluster.traffic.touchAll();
         cluster.traffic.start(world.between(10 * MS, 2 * SECOND), world.random.nextInt(5));
+        List<DirectProducer> direct = LongStream.of(Append.NO_PRODUCER, DIRECT_PRODUCER)
+                .mapToObj(id -> new DirectProducer(cluster, id, id, cluster.traffic.topics()))
+                .toList();
+        direct.forEach(each -> each.start(world.between(50 * MS, 2 * SECOND), world.between(SECOND, 20 * SECOND)));
         boolean calm = world.chance(0.05);
         boolean calmAtFirst = !calm && shape.patience().hotAbove() > 0 && world.chance(0.15);
         if (calmAtFirst) {
@@ -60,7 +70,12 @@ final class Simulation {
         world.runFor(world.between(4 * SECOND, 20 * SECOND));
 
         operator.stop();
+        direct.forEach(DirectProducer::stop);
         cluster.heal();
+        cluster.await(
+                "every direct batch is answered",
+                () -> direct.stream().allMatch(DirectProducer::isAnswered),
+                Cluster.RECOVERY_BOUND);
         if (foundedAt < FormatLevel.newest()) {
             cluster.await(
                     "the format level is raised",

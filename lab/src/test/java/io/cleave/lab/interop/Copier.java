@@ -1,5 +1,12 @@
 package io.cleave.lab.interop;
 
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import java.util.Objects;
+import org.apache.kafka.clients.admin.Admin;
+import io.cleave.lab.kafka.RawClient;
+import io.cleave.lab.kafka.Stock;
 import io.cleave.lab.Needs;
 import io.cleave.lab.os.Programs;
 import java.io.IOException;
@@ -36,6 +43,33 @@ record Copier(Library library, Via via, String group, String target, Process pro
     /** Only one whose client commits no position before it has read a record says so. */
     boolean saysItHasBegun() throws IOException {
         return Files.readAllLines(output).contains("begun");
+    }
+
+    /** Of its group. The cluster must have a gateway. */
+    int generation(Stock stock, Admin admin) throws Exception {
+        for (int generation = 1; generation < 100; generation++) {
+            if (hasGeneration(stock, admin, generation)) {
+                return generation;
+            }
+        }
+        throw new AssertionError(group + " has rebalanced a hundred times");
+    }
+
+    /** No request tells a group's generation, but a heartbeat in its member's name passes only with the right one. */
+    private boolean hasGeneration(Stock stock, Admin admin, int generation) throws Exception {
+        var described = Objects.requireNonNull(
+                admin.describeConsumerGroups(List.of(group)).all().get().get(group));
+        if (described.members().isEmpty()) {
+            return false;
+        }
+        String member = described.members().iterator().next().consumerId();
+        try (RawClient gateway = new RawClient(stock.cluster().gateways().get(0).address())) {
+            var heartbeat = new HeartbeatRequestData()
+                    .setGroupId(group)
+                    .setMemberId(member)
+                    .setGenerationId(generation);
+            return gateway.call(heartbeat, new HeartbeatResponseData()).errorCode() != Errors.ILLEGAL_GENERATION.code();
+        }
     }
 
     boolean mayRebalance() {

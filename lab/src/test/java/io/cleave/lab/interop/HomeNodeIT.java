@@ -78,14 +78,14 @@ class HomeNodeIT {
             startClients(stock.cluster().bootstrapServers(), admin, folder);
             assertThat(sendWidely()).isEmpty();
 
-            for (String name : oneNameInEachRoutingPartition(stock)) {
+            for (String name : stock.oneNameInEachRoutingPartition()) {
                 stock.move(name);
                 writeFirstRecord(producer);
-                assertThat(sendWidely()).as("only one never retries").isSubsetOf(Library.KAFKA_PYTHON);
+                assertThat(sendWidely()).isEmpty();
             }
             stock.cutOver(stock.splitUpToCutover(WIDE));
             writeFirstRecord(producer);
-            assertThat(sendWidely()).isSubsetOf(Library.KAFKA_PYTHON);
+            assertThat(sendWidely()).isEmpty();
 
             List<ConsumerRecord<String, String>> stored = stored(stock);
             assertEachSendIsInOrder(stored);
@@ -126,14 +126,6 @@ class HomeNodeIT {
                     .until(() ->
                             copier.saysItHasBegun() || offsetsOf(admin, copier).size() == PARTITIONS);
         }
-    }
-
-    private static Collection<String> oneNameInEachRoutingPartition(Stock stock) {
-        Map<Long, String> names = new HashMap<>();
-        for (int i = 0; names.size() < NODES; i++) {
-            names.put(stock.cluster().admin().locate("name-" + i).partition().id(), "name-" + i);
-        }
-        return names.values();
     }
 
     /** Returns those that didn't have every record confirmed. */

@@ -88,7 +88,7 @@ class OtherClientsIT {
         awaitReads(copier -> true);
         Map<Copier, Integer> generations = new HashMap<>();
         for (Copier copier : copiers) {
-            generations.put(copier, generationOf(copier.group()));
+            generations.put(copier, copier.generation(stock, admin));
         }
 
         writeDuring(() -> stock.cutOver(stock.splitUpToCutover(SOURCE)));
@@ -98,7 +98,7 @@ class OtherClientsIT {
         }
         awaitReads(copier -> true);
         for (Copier copier : copiers) {
-            assertThat(generationOf(copier.group()))
+            assertThat(copier.generation(stock, admin))
                     .as("after planned moves, the generation of %s", copier)
                     .isEqualTo(generations.get(copier));
         }
@@ -123,7 +123,7 @@ class OtherClientsIT {
                 softly.assertThat(byPartition(copier.read()))
                         .as("read by %s", copier)
                         .isEqualTo(byPartition(written));
-                softly.assertThat(generationOf(copier.group()))
+                softly.assertThat(copier.generation(stock, admin))
                         .as("the generation of %s", copier)
                         .isEqualTo(generations.get(copier));
             }
@@ -221,32 +221,6 @@ class OtherClientsIT {
                     });
         }
         return values;
-    }
-
-    private int generationOf(String group) throws Exception {
-        for (int generation = 1; generation < 100; generation++) {
-            if (hasGeneration(group, generation)) {
-                return generation;
-            }
-        }
-        throw new AssertionError(group + " has rebalanced a hundred times");
-    }
-
-    /** No request tells a group's generation, but a heartbeat in its member's name passes only with the right one. */
-    private boolean hasGeneration(String group, int generation) throws Exception {
-        var described = Objects.requireNonNull(
-                admin.describeConsumerGroups(List.of(group)).all().get().get(group));
-        if (described.members().isEmpty()) {
-            return false;
-        }
-        String member = described.members().iterator().next().consumerId();
-        try (RawClient gateway = new RawClient(stock.cluster().gateways().get(0).address())) {
-            var heartbeat = new HeartbeatRequestData()
-                    .setGroupId(group)
-                    .setMemberId(member)
-                    .setGenerationId(generation);
-            return gateway.call(heartbeat, new HeartbeatResponseData()).errorCode() != Errors.ILLEGAL_GENERATION.code();
-        }
     }
 
     private static Map<TopicPartition, OffsetAndMetadata> everyPartitionAt(long offset) {

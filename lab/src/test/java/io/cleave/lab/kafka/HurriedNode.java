@@ -1,5 +1,8 @@
 package io.cleave.lab.kafka;
 
+import java.util.function.Consumer;
+import io.cleave.core.topic.Appended;
+import io.cleave.core.topic.Append;
 import io.cleave.core.Clock;
 import io.cleave.core.node.Node;
 import io.cleave.core.node.state.Broker;
@@ -137,9 +140,13 @@ final class HurriedNode implements Clock, ConnectionHandler, AutoCloseable {
             case API_VERSIONS -> new ApiVersionsApi().answer(request, "", 0);
             case METADATA -> request.on(thread, () -> describe(request));
             case INIT_PRODUCER_ID -> CoordinatorApis.initProducerId(request);
-            case PRODUCE -> request.on(thread, () -> produce.handle(request));
+            case PRODUCE -> request.on(thread, () -> produce.handle(request, this::append));
             default -> request.hangUp("only producers are served");
         }
+    }
+
+    private void append(KafkaRequest request, boolean isAwaited, List<Append> appends, Consumer<List<Appended>> answer) {
+        node.append(Broker.NO_RING, appends, results -> request.onIoThread(() -> answer.accept(results)));
     }
 
     @Override

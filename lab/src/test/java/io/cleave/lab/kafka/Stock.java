@@ -97,6 +97,15 @@ public record Stock(LocalCluster cluster) implements AutoCloseable {
                 .toList();
     }
 
+    public List<String> oneNameInEachRoutingPartition() {
+        int count = cluster.admin().partitions().size();
+        Map<Long, String> names = new HashMap<>();
+        for (int i = 0; names.size() < count; i++) {
+            names.put(cluster.admin().locate("name-" + i).partition().id(), "name-" + i);
+        }
+        return List.copyOf(names.values());
+    }
+
     public int ownerOf(String topic) {
         return cluster.admin().locate(topic).partition().owner();
     }

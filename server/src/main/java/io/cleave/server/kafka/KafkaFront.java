@@ -1,5 +1,10 @@
 package io.cleave.server.kafka;
 
+import io.cleave.server.kafka.moves.StockLane;
+import java.security.SecureRandom;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.protocol.Passed;
+import io.cleave.core.passing.Passing;
 import io.cleave.common.SystemClock;
 import io.cleave.core.group.GroupBroker;
 import io.cleave.core.log.Logs;
@@ -130,6 +135,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     private final Optional<NodeAuthenticator> authenticator;
     private final HomeNodes homes;
     private final NewLeaders newLeaders;
+    private final Passing passing;
     private final KafkaPort port;
 
     public KafkaFront(
@@ -207,6 +213,9 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         newLeaders = new NewLeaders(context.peers(), tables, homes::connectsTo);
         context.peers().on(Directory.class, newLeaders::receive);
         context.tables().onChange(newLeaders::tableChanged);
+        passing = new Passing(broker, context.peers(), tables, SystemClock.INSTANCE, new SecureRandom());
+        context.peers().on(Passed.class, passing::receive);
+        context.tables().onChange(passing::tableChanged);
         port = new KafkaPort(
                 limits,
                 budgets,
@@ -238,6 +247,11 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         port.listen(listenOn);
         // Kafka's table of APIs loads some 500 classes, which the first appends to a restarted node would wait for.
         queryThreads.next().execute(Api::advertised);
+    }
+
+    /** Says which incarnation the node runs, or {@link Incarnation#NONE}. */
+    public void runsAs(Incarnation incarnation) {
+        passing.runsAs(incarnation);
     }
 
     public TurnedAway turnedAway() {
@@ -297,6 +311,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         private final Sender sender = senders.connected();
         private final TopicTurns turns = new TopicTurns();
         private final OwnerlessTopics ownerless = new OwnerlessTopics();
+        private final StockLane appends = new StockLane(passing);
         private boolean justFetched;
         private Optional<Runnable> forgetProducer = Optional.empty();
 
@@ -305,6 +320,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
             if (lane.equals(queryThread)) {
                 lane = queryThreads.laneOn(queryThread, request.access().principalName());
             }
+            appends.note(request);
             if (!greeting.admits(request)) {
                 return;
             }
@@ -340,7 +356,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         /** It has no default, so a request without a handler doesn't compile. */
         private Runnable handlerOf(KafkaRequest request) {
             return switch (request.api()) {
-                case PRODUCE -> () -> produce.handle(request);
+                case PRODUCE -> () -> produce.handle(request, appends);
                 case API_VERSIONS -> () -> greet(request);
                 case FETCH -> () -> fetcher.handle(request);
                 case LIST_OFFSETS -> () -> listOffsets.handle(request, thread);
@@ -388,6 +404,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         @Override
         public void end() {
             sender.end();
+            appends.end();
             forgetProducer.ifPresent(Runnable::run);
             thread.execute(fetcher::end);
         }

@@ -1,5 +1,6 @@
 package io.cleave.server.node;
 
+import io.cleave.core.table.Incarnation;
 import io.cleave.common.SystemClock;
 import io.cleave.core.Invariant;
 import io.cleave.core.lifecycle.PartitionDriver;
@@ -310,6 +311,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
     }
 
     private void afterTick() {
+        front.runsAs(node.incarnation().orElse(Incarnation.NONE));
         logs.checkHealth();
         monitor.afterTick();
         witnessQuestion.run();

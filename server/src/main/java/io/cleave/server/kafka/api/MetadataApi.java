@@ -365,7 +365,6 @@ public final class MetadataApi {
     private void answer(KafkaRequest request, List<ClusterMetadata.Entry> topics) {
         MetadataResponseData response =
                 describe(topics, !topics.isEmpty() && request.client().needsEvictedNodesListed(), request.leaders());
-        request.client().leaderChanges().ifPresent(changes -> changes.withholdNewLeaders(response, System.nanoTime()));
         if (request.tags().ringVersion().isPresent() && !ringUpdates.attach(request, response)) {
             refreshTable.run();
         }

@@ -37,6 +37,9 @@ public final class Client {
 
     private static final Pattern DEFAULT_ID_OF_KAFKA_PYTHON = Pattern.compile("kafka-python-[0-9.]+");
 
+    /** KIP-951. */
+    private static final short FIRST_PRODUCE_WITH_LEADERS = 10;
+
     private final ClientKind shown;
     private final ApiKeys request;
     private final short version;
@@ -112,13 +115,28 @@ public final class Client {
     }
 
     /** On the I/O thread, for a batch without sequence numbers. */
-    public void notePlainBatch(long ringVersion) {
+    public void notePlainBatch() {
         if (!shown.hasSentPlainBatch) {
             shown.hasSentPlainBatch = true;
         }
-        if (shown.leaderChanges.isEmpty() && mayOvertakeItsBatches()) {
-            shown.leaderChanges = Optional.of(new LeaderChanges(ringVersion));
-        }
+    }
+
+    /** False once the connection has shown that it is a consumer's. */
+    public boolean mayAppend() {
+        return shown.producer || shown.onlyAdministers;
+    }
+
+    /**
+     * Whether a refused append names the new leader. franz-go 1.21.3 to 1.22.2 would stay with that node even when it has failed, and a
+     * producer that {@link #hasBatchesToOvertake} must not hear of it so soon.
+     */
+    public boolean takesLeadersFromAppends() {
+        return version >= FIRST_PRODUCE_WITH_LEADERS && (isJava() || isLibrdkafka()) && !hasBatchesToOvertake();
+    }
+
+    /** It sends a refused batch to the leader that the refusal names without a backoff, and asks for metadata too. */
+    public boolean followsHintsAtOnce() {
+        return version >= FIRST_PRODUCE_WITH_LEADERS && isJava();
     }
 
     /**
@@ -134,14 +152,14 @@ public final class Client {
         return shown.hasSentPlainBatch && !isLibrdkafka();
     }
 
-    /** Empty unless it has {@link #leaderChanges}. */
-    public Optional<RefusedBatches> refusedBatches() {
-        return shown.leaderChanges.map(present -> shown.refusedBatches);
+    /** Whether it may send to a new leader ahead of batches that this connection has carried, and that have yet to be refused. */
+    public boolean hasBatchesToOvertake() {
+        return shown.hasSentPlainBatch && mayOvertakeItsBatches();
     }
 
-    /** Empty unless it may send to a new leader ahead of batches that the former one has yet to refuse. */
-    public Optional<LeaderChanges> leaderChanges() {
-        return shown.leaderChanges;
+    /** Empty unless it {@link #hasBatchesToOvertake}. */
+    public Optional<RefusedBatches> refusedBatches() {
+        return hasBatchesToOvertake() ? Optional.of(shown.refusedBatches) : Optional.empty();
     }
 
     public WithheldLeaders withheldLeaders() {
@@ -170,9 +188,9 @@ public final class Client {
         return request == ApiKeys.FETCH && version == 4 && !recoversFromRefusals() && !isLibrdkafka();
     }
 
-    /** Whether a refused fetch names the new leader. librdkafka's recovery from a move has been tested only by way of metadata. */
+    /** Whether a refused fetch names the new leader. librdkafka's recovery has been tested only by way of metadata, and franz-go may never leave that node. */
     public boolean takesLeadersFromFetches() {
-        return !isLibrdkafka();
+        return isJava();
     }
 
     // Metadata

@@ -39,7 +39,6 @@ public final class ClientKind {
     volatile short syncVersion = -1;
     volatile short offsetFetchVersion = -1;
     volatile boolean producer;
-    volatile Optional<LeaderChanges> leaderChanges = Optional.empty();
     volatile boolean hasSentPlainBatch;
     final RefusedBatches refusedBatches = new RefusedBatches();
     final WithheldLeaders withheldLeaders = new WithheldLeaders();

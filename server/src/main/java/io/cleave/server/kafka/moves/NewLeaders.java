@@ -1,5 +1,7 @@
 package io.cleave.server.kafka.moves;
 
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.passing.Passing;
 import com.google.common.hash.Hashing;
 import io.cleave.core.Bugs;
 import io.cleave.core.protocol.Directory;
@@ -32,9 +34,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Keeps the order of a producer whose batches have no sequence numbers, when a partition moves. Its order breaks if a batch is refused
- * and a later one is stored before that is sent again. So it is told of no leader until the former owner has sent all its batches back,
- * and the new one will refuse none. Thread-safe.
+ * Keeps the order of a producer whose batches have no sequence numbers, when a former owner refuses them instead of {@link Passing}
+ * them on, because it stops or has been evicted. The order breaks if a later batch is stored before a refused one is sent again. So
+ * the producer is told of no leader until the former owner has sent all its batches back. Thread-safe.
  */
 public final class NewLeaders {
     /** For so long after a move, a node that is silent or behind keeps the leader from being named. A stalled one is evicted sooner. */
@@ -56,7 +58,7 @@ public final class NewLeaders {
         Asker(KafkaRequest request) {
             this(
                     PlainProducers.clientOf(request),
-                    request.client().leaderChanges().isPresent(),
+                    request.client().hasBatchesToOvertake(),
                     Hashing.murmur3_128().hashBytes(request.body().buffer()).asLong(),
                     request.client().withheldLeaders());
         }
@@ -70,7 +72,6 @@ public final class NewLeaders {
     private final RecentMoves moves = new RecentMoves();
     private final PlainProducers producers = new PlainProducers();
     private final OwnerCalls<Directory.Refusals> formerOwners;
-    private final OwnerCalls<List<Long>> newOwners;
 
     public NewLeaders(Network network, Supplier<Table> tables, Function<Member, CompletableFuture<Boolean>> connects) {
         this(network, tables, connects, System::nanoTime, () -> TIMEOUT);
@@ -89,7 +90,6 @@ public final class NewLeaders {
         this.nanos = nanos;
         this.timeout = timeout;
         formerOwners = new OwnerCalls<>(network);
-        newOwners = new OwnerCalls<>(network);
     }
 
     public void tableChanged(Table table) {
@@ -109,29 +109,19 @@ public final class NewLeaders {
                     .exceptionally(Bugs::report);
         } else if (message instanceof Directory.Refusals answer) {
             formerOwners.answered(answer.id(), answer);
-        } else if (message instanceof Directory.Ends answer) {
-            newOwners.answered(answer.id(), answer.offsets());
         }
     }
 
     /** For Metadata. Gives the request its {@link KafkaRequest#leaders}. */
     public CompletableFuture<?> findFor(KafkaRequest request) {
         Table table = tables.get();
-        List<Move> recent = moves.at(nanos.getAsLong());
+        boolean isPassingOn = Passing.isOn(table);
         Asker asker = new Asker(request);
-        Function<Move, Partition> now = move -> table.partitionOf(move.range().first());
-        // A former owner begins to refuse only when the new one is about to serve, so it is asked second.
         return askEach(
-                        recent.stream().filter(move -> !now.apply(move).isSettled()),
-                        now.andThen(partition -> partition.owner().node()),
-                        this::stillArriving)
-                .thenCompose(arriving -> askEach(
-                                recent.stream(),
-                                Move::from,
-                                (node, own) -> node.live()
-                                        ? stillLeaving(node, own, asker, LONGEST_DOUBT)
-                                        : stillFrozen(node, own, asker))
-                        .thenApply(leaving -> Stream.concat(arriving, leaving).toList()))
+                        moves.at(nanos.getAsLong()).stream().filter(move -> !isPassingOn || mayRefuse(move.from(), table)),
+                        (node, own) -> node.live()
+                                ? stillLeaving(node, own, asker, LONGEST_DOUBT)
+                                : stillFrozen(node, own, asker))
                 .thenAccept(withheld -> {
                     withheld.forEach(move -> asker.told.note(asker.question, move, nanos.getAsLong()));
                     request.show(new ShownLeaders(
@@ -140,20 +130,25 @@ public final class NewLeaders {
                 });
     }
 
-    /** The nodes of the newest moves are asked. */
-    private CompletableFuture<Stream<Move>> askEach(
+    /** A draining node may be evicted, and begin to refuse, before this one hears of it. */
+    private static boolean mayRefuse(Incarnation former, Table table) {
+        Member member = table.member(former.node());
+        return member == null || member.draining() || !table.isLive(former);
+    }
+
+    /** The former owners of the newest moves are asked. */
+    private CompletableFuture<List<Move>> askEach(
             Stream<Move> some,
-            Function<Move, Integer> nodeOf,
             BiFunction<Member, List<Move>, CompletableFuture<List<Move>>> ask) {
         List<CompletableFuture<List<Move>>> answers =
-                some.collect(Collectors.groupingBy(nodeOf, LinkedHashMap::new, Collectors.toList())).entrySet().stream()
+                some.collect(Collectors.groupingBy(move -> move.from().node(), LinkedHashMap::new, Collectors.toList())).entrySet().stream()
                         .flatMap(ofNode -> Stream.ofNullable(tables.get().member(ofNode.getKey()))
                                 .filter(node -> node.info().newestFormatLevel() >= FormatLevel.SIXTH)
                                 .map(node -> ask.apply(node, ofNode.getValue())))
                         .limit(NODES_ASKED)
                         .toList();
         return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
-                .thenApply(all -> answers.stream().flatMap(each -> each.join().stream()));
+                .thenApply(all -> answers.stream().flatMap(each -> each.join().stream()).toList());
     }
 
     /** A failover is held up only for a connection that has itself carried such batches. */
@@ -181,20 +176,6 @@ public final class NewLeaders {
 
     private boolean mayAwaitRefusals(Asker asker, Move move) {
         return !asker.told.wasToldBy(asker.question, move, nanos.getAsLong() - LONGEST_RETURN.toNanos());
-    }
-
-    /** A node that serves a range says of any hash in it whether there is such a topic. */
-    private CompletableFuture<List<Move>> stillArriving(Member owner, List<Move> own) {
-        List<PartitionRef> samples = own.stream()
-                .map(move -> PartitionRef.identified(new TopicId(move.range().first(), TopicId.NO_LIFE), 0))
-                .toList();
-        return newOwners
-                .ask(owner, id -> new Directory.ReadEnds(id, samples), timeout.get())
-                .thenApply(answer -> IntStream.range(0, own.size())
-                        .filter(i -> answer.map(ends -> ends.get(i) == Directory.Ends.NOT_OWNER)
-                                .orElse(isYounger(own.get(i), LONGEST_DOUBT)))
-                        .mapToObj(own::get)
-                        .toList());
     }
 
     private boolean isYounger(Move move, Duration age) {

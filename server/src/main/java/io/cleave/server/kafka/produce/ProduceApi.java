@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.produce;
 
+import java.util.function.Consumer;
 import io.cleave.common.RelayTags;
 import io.cleave.core.access.Permission;
 import io.cleave.core.log.LogReader;
@@ -91,19 +92,19 @@ public final class ProduceApi {
         this.inflaters = inflaters;
     }
 
-    public void handle(KafkaRequest request) {
+    public void handle(KafkaRequest request, StockRoute route) {
         ProduceRequest asked = ProduceRequest.parse(request);
         if (request.access().isLimited()) {
             request.inTurnAfter(
                     authorizer.decide(request, Permission.WRITE, partitionsOf(asked)),
-                    decisions -> start(request, asked, decisions));
+                    decisions -> start(request, route, asked, decisions));
         } else {
-            start(request, asked, null);
+            start(request, route, asked, null);
         }
     }
 
-    private void start(KafkaRequest request, ProduceRequest asked, TopicAuthorizer.@Nullable Decisions decisions) {
-        Production production = new Production(request, asked, decisions);
+    private void start(KafkaRequest request, StockRoute route, ProduceRequest asked, TopicAuthorizer.@Nullable Decisions decisions) {
+        Production production = new Production(request, route, asked, decisions);
         if (isCostlyToCheck(asked) || SlicedAppends.areNeededFor(request)) {
             request.inTurnOn(inflaters.apply(request.access().principalName()), () -> {
                 // A producer that wants no answer may well hang up at once.
@@ -151,6 +152,7 @@ public final class ProduceApi {
     /** One request, from the check of its batches until the node has answered. */
     private final class Production {
         private final KafkaRequest request;
+        private final StockRoute route;
         private final short acks;
         private final ProducerKind clientsKind;
         private final boolean isRelayed;
@@ -175,7 +177,8 @@ public final class ProduceApi {
 
         private int checked;
 
-        Production(KafkaRequest request, ProduceRequest asked, TopicAuthorizer.@Nullable Decisions decisions) {
+        Production(KafkaRequest request, StockRoute route, ProduceRequest asked, TopicAuthorizer.@Nullable Decisions decisions) {
+            this.route = route;
             this.decisions = decisions;
             this.request = request;
             acks = asked.acks();
@@ -220,15 +223,24 @@ public final class ProduceApi {
                 answerAsOwner(List.of());
             } else if (ticket == null) {
                 if (clientsKind.resumes() && checker.accepted().get(0).producer() == Append.NO_PRODUCER) {
-                    request.client().notePlainBatch(tables.get().ringVersion());
+                    request.client().notePlainBatch();
                 }
                 SlicedAppends.append(
-                        broker, request, adjustedToKinds(checker.accepted()), acks != 0, this::answerOnceCompared);
+                        this::append, request, adjustedToKinds(checker.accepted()), acks != 0, this::answerOnceCompared);
             } else {
                 relaying.relay(
                         new Relayed.Request(
                                 request.tags().ring(), request.tags().route(), ticket, checker.accepted()),
                         answer -> request.onIoThread(() -> answerAsRelay(answer)));
+            }
+        }
+
+        /** A client that holds the ring finds a new owner sooner by itself, and a transaction's producer bears a refusal. */
+        private void append(List<Append> appends, Consumer<List<Appended>> answer) {
+            if (request.tags().ringVersion().isEmpty() && transaction == null) {
+                route.append(request, acks != 0, appends, answer);
+            } else {
+                broker.append(request.tags().route(), appends, results -> request.onIoThread(() -> answer.accept(results)));
             }
         }
 
@@ -416,7 +428,7 @@ public final class ProduceApi {
 
         private void hintAtLeader(int place, long hash) {
             new Backlog(request).noteRefusal(hash);
-            if (request.version() >= 10 && request.client().leaderChanges().isEmpty()) {
+            if (request.client().takesLeadersFromAppends()) {
                 destinations
                         .leaderElsewhere(hash)
                         .ifPresent(leader -> response.hintAtLeader(

@@ -17,16 +17,21 @@ import java.util.function.Consumer;
 final class SlicedAppends {
     private static final int SLICE_BYTES = 4 << 20;
 
-    private final Broker broker;
+    interface Owners {
+        /** @param answer runs on the I/O thread */
+        void append(List<Append> appends, Consumer<List<Appended>> answer);
+    }
+
+    private final Owners owners;
     private final KafkaRequest request;
     private final List<Append> appends;
     private final boolean isAwaited;
     private final List<Appended> results = new ArrayList<>();
     private final CompletableFuture<List<Appended>> done = new CompletableFuture<>();
 
-    private SlicedAppends(Broker broker, KafkaRequest request, List<Append> appends, boolean isAwaited) {
+    private SlicedAppends(Owners owners, KafkaRequest request, List<Append> appends, boolean isAwaited) {
         this.isAwaited = isAwaited;
-        this.broker = broker;
+        this.owners = owners;
         this.request = request;
         this.appends = appends;
     }
@@ -43,16 +48,16 @@ final class SlicedAppends {
      * @param answer runs on the I/O thread
      */
     static void append(
-            Broker broker,
+            Owners owners,
             KafkaRequest request,
             List<Append> appends,
             boolean isAwaited,
             Consumer<List<Appended>> answer) {
         if (!areNeededFor(request)) {
-            broker.append(request.tags().route(), appends, results -> request.onIoThread(() -> answer.accept(results)));
+            owners.append(appends, answer);
             return;
         }
-        SlicedAppends slices = new SlicedAppends(broker, request, appends, isAwaited);
+        SlicedAppends slices = new SlicedAppends(owners, request, appends, isAwaited);
         request.onIoThread(() -> {
             request.inTurnAfter(slices.done, answer);
             slices.sendNext();
@@ -64,10 +69,7 @@ final class SlicedAppends {
         for (int bytes = 0; end < appends.size() && bytes < SLICE_BYTES; end++) {
             bytes += Append.bytesOf(appends.subList(end, end + 1));
         }
-        broker.append(
-                request.tags().route(),
-                List.copyOf(appends.subList(results.size(), end)),
-                slice -> request.onIoThread(() -> answered(slice)));
+        owners.append(List.copyOf(appends.subList(results.size(), end)), this::answered);
     }
 
     private void answered(List<Appended> slice) {

@@ -148,6 +148,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         return channel.eventLoop();
     }
 
+    boolean isOnItsThread() {
+        return channel.eventLoop().inEventLoop();
+    }
+
     boolean isOpen() {
         return channel.isOpen();
     }
@@ -313,7 +317,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     /** A timer keeps its exception to itself, and a repeated one never runs again. The client would wait for work that is left undone. */
-    private Runnable guarded(Runnable timer) {
+    Runnable guarded(Runnable timer) {
         return () -> {
             try {
                 timer.run();

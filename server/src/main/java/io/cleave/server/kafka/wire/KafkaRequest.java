@@ -200,6 +200,15 @@ public final class KafkaRequest {
         on(connection.thread(), work);
     }
 
+    /** During this call, if that is made there. */
+    public void onIoThreadAtOnce(Runnable work) {
+        if (connection.isOnItsThread()) {
+            work.run();
+        } else {
+            onIoThread(work);
+        }
+    }
+
     /** Repeats a step elsewhere until it returns true. The connection starts nothing new, which keeps the order. I/O thread only. */
     public void inTurnOn(Executor thread, BooleanSupplier step) {
         connection.inbox().hold();

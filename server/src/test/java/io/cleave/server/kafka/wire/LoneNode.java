@@ -1,5 +1,8 @@
 package io.cleave.server.kafka.wire;
 
+import java.util.Random;
+import io.cleave.server.kafka.moves.StockLane;
+import io.cleave.core.passing.Passing;
 import io.cleave.core.Clock;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.node.Node;
@@ -119,6 +122,7 @@ final class LoneNode implements ConnectionHandler, Clock {
     private final Caller caller;
     private final Fetcher fetcher;
     private final ProduceApi produce;
+    private final StockLane lane;
     private Consumer<KafkaRequest> groups = request -> request.hangUp("groups need a real node");
     private long skippedNanos;
 
@@ -161,6 +165,7 @@ final class LoneNode implements ConnectionHandler, Clock {
                 thread);
         produce = new ProduceApi(
                 0, node, node, new TopicAuthorizer(directory), () -> TABLE, ringUpdates, logs, token -> inflater);
+        lane = new StockLane(new Passing(node, this::loopBack, () -> TABLE, this, new Random(0)));
         controller = new Controller(0, node, directory, () -> TABLE, thread);
         caller = controller.newCaller();
         node.manage(List.of(TopicOrder.of(TopicAction.CREATE, PartitionRef.named("t"))), outcomes -> {});
@@ -280,12 +285,13 @@ final class LoneNode implements ConnectionHandler, Clock {
     @Override
     public void handle(KafkaRequest request) {
         started.add(request);
+        lane.note(request);
         sender.admit(request, thread);
         if (claim != null) {
             request.lateness().orderBy(claim);
         }
         switch (request.api()) {
-            case PRODUCE -> produce.handle(request);
+            case PRODUCE -> produce.handle(request, lane);
             case API_VERSIONS -> new ApiVersionsApi().answer(request, "lone", 0);
             case FETCH -> fetcher.handle(request);
             case LIST_OFFSETS -> new ListOffsetsApi(node, expiringLogs(), ringUpdates, this).handle(request, thread);

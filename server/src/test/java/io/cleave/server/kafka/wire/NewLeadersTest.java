@@ -28,7 +28,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A real former owner with a librdkafka producer's connection. All its topics move to node 1, which the test plays. */
+/** A real former owner, which is stopping, with a librdkafka producer's connection. All its topics move to node 1, which the test plays. */
 class NewLeadersTest {
     private static final Address THERE = new Address("there", 1);
     private static final Incarnation FORMER = new Incarnation(0, 2);
@@ -38,7 +38,7 @@ class NewLeadersTest {
     private final StockCalls producer = new StockCalls(former);
     private Table table = LoneNode.TABLE;
     private long nanos;
-    private long newOwnersAnswer = Directory.Ends.NO_SUCH_TOPIC;
+    private boolean isFormerOwnerDraining = true;
     private boolean isFormerOwnerSilent;
     private boolean isFormerOwnerDead;
     private final NewLeaders leaders = new NewLeaders(
@@ -113,12 +113,12 @@ class NewLeadersTest {
     }
 
     @Test
-    void norWhileTheNewOwnerWouldRefuseTheFirstBatches() {
+    void aFormerOwnerThatPassesBatchesOnIsNotWaitedFor() {
+        isFormerOwnerDraining = false;
         move(true);
-        newOwnersAnswer = Directory.Ends.NOT_OWNER;
-        pass(Duration.ofSeconds(10));
+        isFormerOwnerSilent = true;
 
-        assertThat(isLeaderNamed()).isFalse();
+        assertThat(isLeaderNamed()).isTrue();
     }
 
     @Test
@@ -172,7 +172,7 @@ class NewLeadersTest {
                 3,
                 old.leader(),
                 List.of(
-                        new Member(LoneNode.INFO, 0, FORMER, isFormerOwnerLive, false),
+                        new Member(LoneNode.INFO, 0, FORMER, isFormerOwnerLive, isFormerOwnerDraining),
                         new Member(new NodeInfo(1, "", THERE, THERE, THERE), 0, NEW, true, false)),
                 old.evicted(),
                 List.of(new Partition(0, HashRange.ALL, NEW, 3, List.of(new Tenure(FORMER, 2)))),
@@ -216,9 +216,7 @@ class NewLeadersTest {
     }
 
     private void deliver(Address to, Message message) {
-        if (message instanceof Directory.ReadEnds question) {
-            leaders.receive(to, new Directory.Ends(question.id(), List.of(newOwnersAnswer)));
-        } else if (!isFormerOwnerSilent) {
+        if (!isFormerOwnerSilent) {
             leaders.receive(to, (Directory) message);
         }
     }

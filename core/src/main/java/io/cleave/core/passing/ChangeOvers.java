@@ -1,0 +1,164 @@
+package io.cleave.core.passing;
+
+import io.cleave.core.protocol.Passed;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.RecentMoves.Move;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Holds a connection's first batches for a partition that has come to this node, until the former owners have passed on all that the
+ * same client sent them. A client turns to a new leader as soon as it hears of it, whatever it still has under way. Batches with
+ * sequence numbers wait only once they have met a gap. {@link Emptyings} is the former owner's side.
+ */
+final class ChangeOvers {
+    /** For a former owner that is silent or far behind. A stalled one is usually evicted sooner. */
+    static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
+
+    private static final long REPEAT_NANOS = Duration.ofMillis(500).toNanos();
+
+    /** A node that has outlasted the patience isn't waited for during this time, or a cut would hold up each partition in turn. */
+    private static final long SHUNNED_NANOS = Duration.ofSeconds(30).toNanos();
+
+    /** A client that has changed over for so many partitions has done so for all. */
+    private static final int MOST_HASHES = 16_384;
+
+    private static final int MOST_ARRIVALS = 4096;
+
+    private static final class Question {
+        final Move arrival;
+        final List<Line> lines;
+        final boolean isPlain;
+        final Map<Incarnation, Passed.AskEmptied> unanswered = new LinkedHashMap<>();
+        final long askedAtNanos;
+        long sentAtNanos;
+        boolean mayKnowClient;
+
+        Question(Move arrival, List<Line> lines, boolean isPlain, long nowNanos) {
+            this.arrival = arrival;
+            this.lines = lines;
+            this.isPlain = isPlain;
+            askedAtNanos = nowNanos;
+            sentAtNanos = nowNanos;
+        }
+    }
+
+    private final Passing node;
+    private final long lane;
+    private final long client;
+    private final Map<Long, Question> questions = new LinkedHashMap<>();
+    private final Map<Incarnation, Long> shunnedAtNanos = new HashMap<>();
+
+    // What has changed over since each arrival. Forgetting any of it only costs another question.
+    private final Map<Move, Set<Long>> hashes = new HashMap<>();
+    private final Set<Move> whole = new HashSet<>();
+    private int hashCount;
+    private long asked;
+
+    ChangeOvers(Passing node, long lane, long client) {
+        this.node = node;
+        this.lane = lane;
+        this.client = client;
+    }
+
+    /** For a batch without sequence numbers. */
+    boolean isDone(Place place, long hash) {
+        return place.formers().isEmpty()
+                || whole.contains(place.arrival())
+                || hashes.getOrDefault(place.arrival(), Set.of()).contains(hash);
+    }
+
+    boolean mustHold(Batch batch, Places places) {
+        Place place = batch.cameTo(places);
+        return batch.isPlain()
+                ? !isDone(place, batch.append().hash())
+                : batch.followsAGap && !batch.hasAwaitedFormers && !place.formers().isEmpty();
+    }
+
+    /** The client has begun to send these partitions' batches by way of another node, and so will change over again. */
+    void forget(Place place) {
+        whole.remove(place.arrival());
+        hashCount -= Objects.requireNonNullElse(hashes.remove(place.arrival()), Set.of())
+                .size();
+    }
+
+    void hold(Place place, List<Line> lines, long nowNanos) {
+        boolean isPlain = lines.stream().anyMatch(line -> line.waiting.element().isPlain());
+        Question question = new Question(Objects.requireNonNull(place.arrival()), lines, isPlain, nowNanos);
+        List<Long> held = lines.stream().map(line -> line.hash).toList();
+        lines.forEach(line -> line.isHeld = true);
+        long id = ++asked;
+        questions.put(id, question);
+        shunnedAtNanos.values().removeIf(at -> nowNanos - at >= SHUNNED_NANOS);
+        for (Incarnation former : place.formers()) {
+            if (shunnedAtNanos.containsKey(former)) {
+                question.mayKnowClient = true;
+            } else {
+                question.unanswered.put(
+                        former,
+                        new Passed.AskEmptied(
+                                lane, id, client, question.arrival.epoch(), isPlain, held));
+            }
+        }
+        question.unanswered.forEach(node::send);
+    }
+
+    void answered(Passed.Emptied answer) {
+        Question question = questions.get(answer.id());
+        if (question != null && question.unanswered.keySet().removeIf(former -> former.node() == answer.node())) {
+            question.mayKnowClient |= answer.knowsClient();
+        }
+    }
+
+    /** Lets the lines go that have waited enough, and repeats questions. */
+    void step(Places places, long nowNanos) {
+        for (var each = questions.values().iterator(); each.hasNext(); ) {
+            Question question = each.next();
+            question.unanswered.keySet().removeIf(former -> !places.table.isLive(former));
+            if (!question.unanswered.isEmpty() && nowNanos - question.askedAtNanos >= PATIENCE_NANOS) {
+                question.unanswered.keySet().forEach(former -> shunnedAtNanos.put(former, nowNanos));
+                question.unanswered.clear();
+                question.mayKnowClient = true;
+            }
+            if (question.unanswered.isEmpty()) {
+                each.remove();
+                release(question);
+            } else if (nowNanos - question.sentAtNanos >= REPEAT_NANOS) {
+                question.sentAtNanos = nowNanos;
+                question.unanswered.forEach(node::send);
+            }
+        }
+    }
+
+    private void release(Question question) {
+        for (Line line : question.lines) {
+            line.isHeld = false;
+            line.waiting.forEach(batch -> batch.hasAwaitedFormers = true);
+        }
+        if (!question.isPlain) {
+            return;
+        }
+        if (hashes.size() + whole.size() >= MOST_ARRIVALS) {
+            whole.clear();
+            hashes.clear();
+            hashCount = 0;
+        }
+        if (question.mayKnowClient) {
+            Set<Long> done = hashes.computeIfAbsent(question.arrival, first -> new HashSet<>());
+            question.lines.forEach(line -> hashCount += done.add(line.hash) ? 1 : 0);
+        } else {
+            whole.add(question.arrival);
+        }
+        if (hashCount > MOST_HASHES) {
+            whole.addAll(hashes.keySet());
+            hashes.clear();
+            hashCount = 0;
+        }
+    }
+}

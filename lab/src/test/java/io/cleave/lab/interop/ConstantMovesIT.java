@@ -1,0 +1,253 @@
+package io.cleave.lab.interop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.base.Splitter;
+import io.cleave.lab.Needs;
+import io.cleave.lab.cluster.ClusterSpec;
+import io.cleave.lab.cluster.LocalCluster;
+import io.cleave.lab.kafka.Stock;
+import io.cleave.server.config.Setting;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * A routing partition moves every second, under every supported client with its default settings, connected directly. Beside them run
+ * producers without sequence numbers that ask for their leaders all the time, and so turn to a new one with batches under way.
+ */
+class ConstantMovesIT {
+    private static final int NODES = 4;
+    private static final int MOVES = 16;
+    private static final int PARTITIONS = 8;
+    private static final int RECORDS_AT_ONCE = 40;
+    private static final int METADATA_AGE_MS = 700;
+    private static final String SOURCE = "source";
+    private static final Duration TIMEOUT = Stock.TIMEOUT.multipliedBy(2);
+
+    private final ExecutorService threads = Executors.newCachedThreadPool();
+    private final List<Copier> copiers = new ArrayList<>();
+    private final List<Program> programs = new ArrayList<>();
+
+    /** By topic: how many records were sent, each of which is its own number. */
+    private final Map<String, Future<Integer>> sent = new HashMap<>();
+
+    private volatile boolean isMoving = true;
+    private Stock stock;
+    private Admin admin;
+
+    @BeforeEach
+    void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
+        Needs.interop();
+        var spec = ClusterSpec.ofNodes(NODES).withStoreMembers(1).withPartitions(NODES);
+        stock = new Stock(LocalCluster.start(folder.resolve("cluster"), spec.with(Setting.NODE_TIMEOUT, "10m")));
+        stock.cluster().startGateway();
+        admin = stock.admin();
+        create(SOURCE, PARTITIONS);
+        for (Library library : Library.values()) {
+            // By default a group without offsets skips whatever was written before it joined.
+            admin.alterConsumerGroupOffsets(
+                            library.name(),
+                            partitionsOf(SOURCE, PARTITIONS).stream()
+                                    .collect(Collectors.toMap(each -> each, each -> new OffsetAndMetadata(0))))
+                    .all()
+                    .get();
+            create(library + "-copy", 1);
+            copiers.add(Copier.start(library, Via.NODES, servers(), library.name(), SOURCE, library + "-copy", folder));
+        }
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        threads.shutdownNow();
+        copiers.forEach(Copier::close);
+        for (Program program : programs) {
+            program.close();
+        }
+        if (stock != null) {
+            admin.close(Duration.ZERO);
+            stock.close();
+        }
+    }
+
+    @Test
+    @Timeout(600)
+    void nothingIsLostRepeatedReorderedOrRebalanced() throws Exception {
+        write(SOURCE, () -> streamFromJava(SOURCE, Map.of(), 50));
+        startProducers();
+        for (Copier copier : copiers) {
+            await(copier.toString()).atMost(TIMEOUT).until(() -> !copier.read().isEmpty());
+        }
+        for (String topic : sent.keySet()) {
+            await(topic).atMost(TIMEOUT).until(() -> !stored(topic, 0).isEmpty());
+        }
+        Map<String, Integer> generations = generations();
+
+        List<String> names = stock.oneNameInEachRoutingPartition();
+        for (int move = 0; move < MOVES; move++) {
+            long began = System.nanoTime();
+            String name = names.get(move % names.size());
+            stock.moveTo(name, (stock.ownerOf(name) + 1) % NODES);
+            Thread.sleep(Math.max(0, 1000 - Duration.ofNanos(System.nanoTime() - began).toMillis()));
+        }
+        isMoving = false;
+
+        SoftAssertions softly = new SoftAssertions();
+        for (var topic : sent.entrySet()) {
+            int count = topic.getValue().get();
+            Map<Integer, List<Integer>> stored = stored(topic.getKey(), count);
+            softly.assertThat(stored.values().stream().flatMap(List::stream).sorted())
+                    .as(topic.getKey())
+                    .isEqualTo(IntStream.range(0, count).boxed().toList());
+            stored.values().forEach(each -> softly.assertThat(each).as(topic.getKey()).isSorted());
+        }
+        int count = Objects.requireNonNull(sent.get(SOURCE)).get();
+        Map<Integer, List<Integer>> source = stored(SOURCE, count);
+        for (Copier copier : copiers) {
+            List<Integer> copied = stored(copier.target(), count).get(0);
+            softly.assertThat(byPartition(copied, source)).as("copied by %s", copier).isEqualTo(source);
+            softly.assertThat(copier.read()).as("read by %s", copier).hasSize(count);
+        }
+        softly.assertThat(generations()).isEqualTo(generations);
+        softly.assertAll();
+    }
+
+    private void startProducers() throws Exception {
+        for (var sender : Program.wideSenders(servers()).entrySet()) {
+            String topic = sender.getKey() + "-wide";
+            programs.add(sender.getValue());
+            create(topic, PARTITIONS);
+            write(topic, () -> sendWidely(sender.getValue(), topic));
+        }
+        // With acks=0 it stands in for kafka-go's default writer, which also takes its leaders from a timer.
+        for (String acks : List.of("0", "1")) {
+            String topic = "java-acks-" + acks;
+            create(topic, PARTITIONS);
+            write(topic, () -> streamFromJava(topic, Map.of("acks", acks, "metadata.max.age.ms", METADATA_AGE_MS), 2));
+        }
+        Program librdkafka = Program.librdkafka(
+                servers(), "metadata.max.age.ms=900000,topic.metadata.refresh.interval.ms=" + METADATA_AGE_MS);
+        programs.add(librdkafka);
+        create("librdkafka", PARTITIONS);
+        write("librdkafka", () -> streamFromLibrdkafka(librdkafka, "librdkafka"));
+    }
+
+    private void write(String topic, Callable<Integer> producer) {
+        sent.put(topic, threads.submit(producer));
+    }
+
+    private int sendWidely(Program sender, String topic) throws IOException, InterruptedException {
+        int count = 0;
+        for (; isMoving; count += RECORDS_AT_ONCE) {
+            List<String> values = IntStream.range(count, count + RECORDS_AT_ONCE)
+                    .mapToObj(Integer::toString)
+                    .toList();
+            assertThat(Splitter.on(' ').split(sender.order(topic + " " + String.join(" ", values))))
+                    .as("confirmed to %s", topic)
+                    .containsExactlyInAnyOrderElementsOf(values);
+            Thread.sleep(20);
+        }
+        return count;
+    }
+
+    private int streamFromJava(String topic, Map<String, Object> settings, int gapMs) throws Exception {
+        List<Future<?>> sends = new ArrayList<>();
+        try (var producer = stock.producer(settings)) {
+            while (isMoving) {
+                String value = Integer.toString(sends.size());
+                sends.add(producer.send(new ProducerRecord<>(topic, value, value)));
+                Thread.sleep(gapMs);
+            }
+        }
+        for (Future<?> send : sends) {
+            send.get();
+        }
+        return sends.size();
+    }
+
+    private int streamFromLibrdkafka(Program producer, String topic) throws IOException, InterruptedException {
+        int count = 0;
+        for (; isMoving; count++) {
+            producer.order("send " + topic + " " + count);
+            Thread.sleep(2);
+        }
+        assertThat(Splitter.on(' ').split(producer.order("flush"))).hasSize(count);
+        return count;
+    }
+
+    /** By partition, once the topic has so many records or has had its time. */
+    private Map<Integer, List<Integer>> stored(String topic, int count) {
+        Map<Integer, List<Integer>> values = new HashMap<>();
+        try (var consumer = stock.consumer(Map.of())) {
+            var partitions = partitionsOf(topic, consumer.partitionsFor(topic).size());
+            consumer.assign(partitions);
+            consumer.seekToBeginning(partitions);
+            long deadline = System.nanoTime() + Stock.TIMEOUT.toNanos();
+            long end = consumer.endOffsets(partitions).values().stream().reduce(0L, Long::sum);
+            for (int read = 0; read < Math.max(end, count) && System.nanoTime() < deadline; ) {
+                for (var record : consumer.poll(Duration.ofMillis(100))) {
+                    values.computeIfAbsent(record.partition(), first -> new ArrayList<>())
+                            .add(Integer.parseInt(record.value()));
+                    read++;
+                }
+            }
+        }
+        return values;
+    }
+
+    /** Sorts values into the partitions that have them, and keeps their order. */
+    private static Map<Integer, List<Integer>> byPartition(
+            List<Integer> values, Map<Integer, List<Integer>> partitions) {
+        Map<Integer, Integer> places = new HashMap<>();
+        partitions.forEach((partition, own) -> own.forEach(value -> places.put(value, partition)));
+        return values.stream().collect(Collectors.groupingBy(value -> places.getOrDefault(value, -1)));
+    }
+
+    private Map<String, Integer> generations() throws Exception {
+        Map<String, Integer> byGroup = new HashMap<>();
+        for (Copier copier : copiers) {
+            byGroup.put(copier.group(), copier.generation(stock, admin));
+        }
+        return byGroup;
+    }
+
+    private void create(String topic, int partitions) throws Exception {
+        admin.createTopics(List.of(new NewTopic(topic, partitions, (short) 3)))
+                .all()
+                .get();
+    }
+
+    private String servers() {
+        return stock.cluster().bootstrapServers();
+    }
+
+    private static List<TopicPartition> partitionsOf(String topic, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(i -> new TopicPartition(topic, i))
+                .toList();
+    }
+}
