@@ -4,7 +4,7 @@
 # With an even seed every node has all three roles. It takes five to nine minutes, and wants about six cores.
 set -euo pipefail
 [ $# -le 2 ] || { echo "usage: lab/upgrade.sh [COMMIT|BUILT_CHECKOUT [SEED]]" >&2; exit 2; }
-old=$("$(dirname "$0")/build-commit.sh" "${1:-5ad369d}")
+old=$("$(dirname "$0")/build-commit.sh" "${1:-dd0c27e}")
 cd "$(dirname "$0")/.."
 mvn -q -B -Dquick -DskipTests -pl lab -am package
 run=$(mktemp -d "${TMPDIR:-/tmp}/upgrade.XXXXXX")

@@ -39,6 +39,7 @@ import io.cleave.server.store.member.OwnMembers;
 import io.cleave.server.store.verify.OwnLedgers;
 import io.cleave.server.store.verify.StoreVerifier;
 import io.cleave.server.util.ConfigException;
+import io.cleave.server.util.RunSeed;
 import io.cleave.server.util.UnpackedLibraries;
 import java.io.File;
 import java.net.InetAddress;
@@ -174,7 +175,7 @@ public final class ServerMain {
                     () -> asNode.map(NodeRole::feedTrouble).orElse(""));
         }
         folders.rolesHaveStarted();
-        LOG.info("started as {} in {}", new TreeSet<>(roles), config.dataDir());
+        LOG.info("started as {} in {}, with the seed {}", new TreeSet<>(roles), config.dataDir(), RunSeed.VALUE);
     }
 
     /** Before the roles, so that a probe can tell a long start from a dead process. */
@@ -212,7 +213,7 @@ public final class ServerMain {
                 config.advertised(Setting.PEER_PORT).onDisk(disk),
                 identity,
                 config.keys()));
-        StoreSession store = keep(OwnMembers.require(new StoreSession(config, identity::clusterId), config));
+        StoreSession store = keep(OwnMembers.require(new StoreSession(config, identity::clusterId)));
         StoreVerifier verifier = keep(new StoreVerifier(
                         config,
                         store,

@@ -131,7 +131,7 @@ public final class TableCommands {
             BookKeeperMetadata.of(config).ifPresent(metadata -> metadata.checkOutlives(store));
         }
         Backup backup = Backup.take(store, evenIfBarred, mark);
-        if (!backup.running() && OwnMembers.storeIdOf(store, config).isEmpty()) {
+        if (!backup.running() && OwnMembers.storeIdOf(store).isEmpty()) {
             StockCopies.checkAgreeWith(backup, config);
         }
         return backup;
@@ -169,7 +169,7 @@ public final class TableCommands {
             if (dryRun) {
                 return ExitCodes.OK;
             }
-            try (StoreSession store = OwnMembers.require(connect(config), Config.read(config))) {
+            try (StoreSession store = OwnMembers.require(connect(config))) {
                 Restoration restoration =
                         new Restoration(store.repeatingLostCalls()).keeping(LogEngine.replaysOf(backup));
                 BookKeeperMetadata.of(Config.read(config))

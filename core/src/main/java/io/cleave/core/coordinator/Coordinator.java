@@ -193,7 +193,9 @@ public final class Coordinator {
     /** Ignores the messages that aren't meant for a lease holder. */
     public void receive(Address from, Control message) {
         Table table = index.table();
-        if (message instanceof Control.Join join) {
+        if (message instanceof Control.JoinAfterOlderBuilds after) {
+            receive(from, after.join());
+        } else if (message instanceof Control.Join join) {
             if (join.info().newestFormatLevel() < table.formatLevel()) {
                 return; // Left without an answer, it reads the store, where it finds why it must stop.
             }

@@ -48,6 +48,8 @@ final class ControlMapper {
                     .setZone(placed.zone()));
         } else if (control instanceof Control.Join join) {
             proto.setJoin(toProto(join));
+        } else if (control instanceof Control.JoinAfterOlderBuilds after) {
+            proto.setJoinAfterOlderBuilds(toProto(after.join()));
         } else if (control instanceof Control.JoinDeferred deferred) {
             proto.setJoinDeferred(ControlProto.JoinDeferred.newBuilder().setWhy(deferred.why()));
         } else if (control instanceof Control.Survey survey) {
@@ -103,6 +105,8 @@ final class ControlMapper {
                 new Control.RetentionPoll(proto.getRetentionPoll().getTableVersion());
             case RETENTION_PLEDGE -> RoundsMapper.fromProto(proto.getRetentionPledge());
             case JOIN -> fromProto(proto.getJoin());
+            case JOIN_AFTER_OLDER_BUILDS ->
+                new Control.JoinAfterOlderBuilds(fromProto(proto.getJoinAfterOlderBuilds()));
             case JOIN_DEFERRED ->
                 new Control.JoinDeferred(proto.getJoinDeferred().getWhy());
             case SURVEY -> fromProto(proto.getSurvey());

@@ -72,14 +72,8 @@ final class DirectoryMapper {
             proto.getAskUptimeBuilder().setAskerLog(question.askerLog());
         } else if (directory instanceof Directory.Uptime uptime) {
             proto.getUptimeBuilder().setAskerLog(uptime.askerLog()).setNanos(uptime.nanos());
-        } else if (directory instanceof Directory.Told told) {
-            proto.setTold(NoticeMapper.toProto(told));
-        } else if (directory instanceof Directory.Guests guests) {
-            proto.setTold(NoticeMapper.toProto(guests));
         } else if (directory instanceof Directory.LogNote sent) {
             proto.setLogNote(NoticeMapper.toProto(sent.note()));
-        } else if (directory instanceof Directory.Heard heard) {
-            proto.setHeard(NoticeMapper.toProto(heard));
         } else if (directory instanceof Directory.PassedHeartbeat passed) {
             proto.getPassedHeartbeatBuilder()
                     .setId(passed.id())
@@ -161,9 +155,7 @@ final class DirectoryMapper {
             case UPTIME ->
                 new Directory.Uptime(
                         proto.getUptime().getAskerLog(), proto.getUptime().getNanos());
-            case TOLD -> NoticeMapper.fromProto(proto.getTold());
             case LOG_NOTE -> new Directory.LogNote(NoticeMapper.fromProto(proto.getLogNote()));
-            case HEARD -> NoticeMapper.fromProto(proto.getHeard());
             case PASSED_HEARTBEAT ->
                 new Directory.PassedHeartbeat(
                         proto.getPassedHeartbeat().getId(),
@@ -190,7 +182,7 @@ final class DirectoryMapper {
                 new Directory.HeartbeatAnswer(
                         proto.getHeartbeatAnswer().getId(),
                         proto.getHeartbeatAnswer().getKafkaError());
-            case KIND_NOT_SET -> throw new UnknownCaseException("directory message");
+            case TOLD, HEARD, KIND_NOT_SET -> throw new UnknownCaseException("directory message");
         };
     }
 

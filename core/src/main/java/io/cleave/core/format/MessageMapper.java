@@ -233,11 +233,7 @@ final class MessageMapper {
 
     private static MessageProto.Records toProto(Records records) {
         var proto = MessageProto.Records.newBuilder();
-        if (records instanceof Records.Wanted wanted) {
-            proto.setWanted(toProto(wanted));
-        } else if (records instanceof Records.Found found) {
-            proto.setFound(toProto(found));
-        } else if (records instanceof Records.ChainWanted wanted) {
+        if (records instanceof Records.ChainWanted wanted) {
             proto.setChainWanted(toProto(wanted));
         } else if (records instanceof Records.ChainFound found) {
             proto.setChainFound(toProto(found));
@@ -249,25 +245,10 @@ final class MessageMapper {
 
     private static Records fromProto(MessageProto.Records proto) {
         return switch (proto.getKindCase()) {
-            case WANTED -> fromProto(proto.getWanted());
-            case FOUND -> fromProto(proto.getFound());
             case CHAIN_WANTED -> fromProto(proto.getChainWanted());
             case CHAIN_FOUND -> fromProto(proto.getChainFound());
-            case KIND_NOT_SET -> throw new UnknownCaseException("records message");
+            case WANTED, FOUND, KIND_NOT_SET -> throw new UnknownCaseException("records message");
         };
-    }
-
-    private static MessageProto.Wanted toProto(Records.Wanted wanted) {
-        return MessageProto.Wanted.newBuilder()
-                .setId(wanted.id())
-                .addAllLedgers(wanted.ledgers())
-                .addAllRecords(wanted.records())
-                .build();
-    }
-
-    private static Records.Wanted fromProto(MessageProto.Wanted proto) {
-        return new Records.Wanted(
-                proto.getId(), List.copyOf(proto.getLedgersList()), List.copyOf(proto.getRecordsList()));
     }
 
     private static MessageProto.ChainWanted toProto(Records.ChainWanted wanted) {
@@ -290,18 +271,5 @@ final class MessageMapper {
     private static Records.ChainFound fromProto(MessageProto.ChainFound proto) {
         return new Records.ChainFound(
                 proto.getLogId(), proto.getChain().toByteArray(), proto.getVersion(), proto.getCurrentAt());
-    }
-
-    private static MessageProto.Found toProto(Records.Found found) {
-        return MessageProto.Found.newBuilder()
-                .setId(found.id())
-                .addAllRecords(map(found.records(), ByteString::copyFrom))
-                .setChecksum(found.checksum())
-                .build();
-    }
-
-    private static Records.Found fromProto(MessageProto.Found proto) {
-        return new Records.Found(
-                proto.getId(), map(proto.getRecordsList(), ByteString::toByteArray), proto.getChecksum());
     }
 }

@@ -33,6 +33,7 @@ import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
+import io.cleave.core.table.OlderBuilds;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
@@ -474,9 +475,10 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         }
     }
 
-    private Control.Join joinRequest() {
+    private Control joinRequest() {
         Member listed = table.member(info.id());
-        return new Control.Join(info, run, listed == null ? Incarnation.NONE : listed.incarnation());
+        var join = new Control.Join(info, run, listed == null ? Incarnation.NONE : listed.incarnation());
+        return OlderBuilds.liveIn(table).isEmpty() ? join : new Control.JoinAfterOlderBuilds(join);
     }
 
     private boolean acceptsFence(Address from, long fence) {

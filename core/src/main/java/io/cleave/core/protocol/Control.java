@@ -23,6 +23,9 @@ public sealed interface Control extends Message {
      */
     record Join(NodeInfo info, long run, Incarnation replaces) implements Control {}
 
+    /** Takes a join's place while the table lists a live node of an older build. Earlier lease holders, who would mix them, drop it. */
+    record JoinAfterOlderBuilds(Join join) implements Control {}
+
     /** Tells a node why its request to join is not granted yet, for its own log. It goes on asking. */
     record JoinDeferred(String why) implements Control {}
 

@@ -25,32 +25,8 @@ public sealed interface Directory extends Message {
 
     record Managed(long id, List<TopicResult> results) implements Directory {}
 
-    /**
-     * News of a client's change, which only nodes of commit 5ad369d send. They send it again until it is answered.
-     *
-     * @param editsOrDeletes whether it tells of a change to a topic's settings, or of a topic's end
-     */
-    record Told(long id, boolean editsOrDeletes) implements Directory {}
-
     /** From a log's writer to the nodes that keep its note too. */
     record LogNote(Acknowledged note) implements Directory {}
-
-    /**
-     * What gateways' clients have asked to change, in the words of commit 5ad369d. It is sent only at format level 1.
-     *
-     * @param asOfNanos when the connections had their ages. This and the next are by the sender's monotonic clock.
-     * @param echo what the receiver last asked for in a {@link Heard}, or 0
-     */
-    record Guests(long id, List<Change> changes, long asOfNanos, long sentAtNanos, long echo) implements Directory {
-        /** @param connection an id of the client's connection to its gateway */
-        public record Change(int kind, long subject, long asker, long connection, long ageNanos) {}
-    }
-
-    /**
-     * @param liveNodes a hash of the incarnations that the answering node takes to be live
-     * @param echo unless it is 0, the news hasn't been taken yet, and must be sent again with this
-     */
-    record Heard(long id, int node, long liveNodes, long echo) implements Directory {}
 
     /** Asks an older incarnation for how long some node has always been up. */
     record AskUptime(long askerLog) implements Directory {}
@@ -164,7 +140,7 @@ public sealed interface Directory extends Message {
     /** An encoded question that changes nothing, or its answer, on its way through a third node. */
     record Detour(int origin, int destination, byte[] message) implements Directory {}
 
-    /** Asks the lister whether it will give a client all groups. A node of commit 5ad369d doesn't answer. */
+    /** Asks the lister whether it will give a client all groups. */
     record WillYouList(long id, long client, long listerJoinedAt) implements Directory {}
 
     record ListPromised(long id, Promise promise) implements Directory {

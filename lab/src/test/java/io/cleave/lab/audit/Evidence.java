@@ -87,8 +87,6 @@ final class Evidence {
     /** Topics whose read-back failed, which is a complaint of its own. Nothing is known of their ends. */
     final Set<String> notReadBack = ConcurrentHashMap.newKeySet();
 
-    final UpgradeRefusals refusals = new UpgradeRefusals();
-
     /** Why the audit stopped before it had read everything back, if it did. */
     volatile @Nullable String unfinished;
 

@@ -80,7 +80,7 @@ final class OwnClients {
             client.append(name + "-" + turn, new byte[1]).join();
             if (turn >= TURNS_TO_LIVE) {
                 String topic = name + "-" + (turn - TURNS_TO_LIVE);
-                evidence.refusals.outlast(() -> client.delete(topic).get());
+                client.delete(topic).get();
                 if (turn % 2 == 0) {
                     append(client, values.to(topic)).join();
                 } else {

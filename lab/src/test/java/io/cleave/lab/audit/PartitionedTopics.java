@@ -89,9 +89,9 @@ final class PartitionedTopics {
         writeToEach(GROWN, created.partitions().size());
         commitToEach();
 
-        evidence.refusals.outlast(() -> change(
+        change(
                 UnknownTopicOrPartitionException.class,
-                admin -> admin.deleteTopics(List.of(topic)).all()));
+                admin -> admin.deleteTopics(List.of(topic)).all());
         checkDeleted(created.topicId());
     }
 

@@ -4,7 +4,6 @@ import static org.apache.kafka.common.config.TopicConfig.MAX_MESSAGE_BYTES_CONFI
 
 import io.cleave.client.CleaveClient;
 import io.cleave.client.ClientOptions;
-import io.cleave.core.table.FormatLevel;
 import io.cleave.lab.cluster.LocalCluster;
 import java.io.IOException;
 import java.util.List;
@@ -23,7 +22,7 @@ import org.apache.kafka.common.errors.RetriableException;
 
 /**
  * Makes one attempt at one change to each new topic, so that no earlier attempt can explain what it then finds. A confirmed change must
- * show, and one that {@linkplain UpgradeRefusals an upgrade has refused} must not.
+ * show.
  */
 final class SingleChanges {
     private static final String NEW_LIMIT = "12345";
@@ -36,17 +35,10 @@ final class SingleChanges {
     private final AdminSession session;
     private final CleaveClient writer;
     private final Evidence evidence;
-
-    /** Upgraded nodes never delete records for a gateway of the first level's build. */
-    private final boolean isBehindAnOldGateway;
-
     private int turns;
 
-    private SingleChanges(
-            String name, StockClients way, boolean isBehindAnOldGateway, CleaveClient writer, Evidence evidence)
-            throws IOException {
+    private SingleChanges(String name, StockClients way, CleaveClient writer, Evidence evidence) throws IOException {
         this.name = name;
-        this.isBehindAnOldGateway = isBehindAnOldGateway;
         this.writer = writer;
         this.evidence = evidence;
         session = new AdminSession(way);
@@ -56,11 +48,9 @@ final class SingleChanges {
     static void start(Workers workers, List<StockClients> ways, LocalCluster cluster, Evidence evidence)
             throws IOException {
         CleaveClient writer = cluster.endpoints().connect(ClientOptions.DEFAULTS.withTimeout(OwnClients.PATIENT));
-        boolean beginsAtFirstLevel = cluster.admin().format().level() == FormatLevel.FIRST;
         for (int i = 0; i < 3 * ways.size(); i++) {
             int way = i % ways.size();
-            boolean isOld = beginsAtFirstLevel && way == ways.size() - 1;
-            var changes = new SingleChanges("single" + i, ways.get(way), isOld, writer, evidence);
+            var changes = new SingleChanges("single" + i, ways.get(way), writer, evidence);
             workers.repeat(changes.name, 500, changes::changeANewTopic);
         }
     }
@@ -78,7 +68,6 @@ final class SingleChanges {
     private void deleteTopic(String topic) throws Exception {
         judge(
                 "deletion of " + topic,
-                false,
                 admin -> admin.deleteTopics(List.of(topic)).all(),
                 () -> writer.endOffset(topic).get() == 0);
     }
@@ -86,7 +75,6 @@ final class SingleChanges {
     private void deleteRecords(TopicPartition partition) throws Exception {
         judge(
                 "deletion of records of " + partition,
-                isBehindAnOldGateway,
                 admin -> admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(-1)))
                         .all(),
                 () -> session.startOf(partition) > 0);
@@ -96,7 +84,6 @@ final class SingleChanges {
         var edit = new AlterConfigOp(new ConfigEntry(MAX_MESSAGE_BYTES_CONFIG, NEW_LIMIT), AlterConfigOp.OpType.SET);
         judge(
                 "edit of " + topic.name(),
-                false,
                 admin -> admin.incrementalAlterConfigs(Map.of(topic, List.of(edit)))
                         .all(),
                 () -> NEW_LIMIT.equals(limitOf(topic)));
@@ -109,19 +96,11 @@ final class SingleChanges {
                 .value();
     }
 
-    private void judge(String what, boolean mayAlwaysBeRefused, Function<Admin, Future<Void>> change, Effect effect)
-            throws Exception {
+    private void judge(String what, Function<Admin, Future<Void>> change, Effect effect) throws Exception {
         try {
             session.attempt(change);
         } catch (ExecutionException e) {
-            if (evidence.refusals.isExpected(e) || (mayAlwaysBeRefused && UpgradeRefusals.isRefusal(e.getCause()))) {
-                // The nodes may still be at work on it.
-                Workers.rest(200);
-                if (effect.shows()) {
-                    evidence.complain("made though refused: the " + what);
-                }
-                evidence.refusals.countAsChecked();
-            } else if (!(e.getCause() instanceof RetriableException)) {
+            if (!(e.getCause() instanceof RetriableException)) {
                 throw e;
             }
             return;

@@ -195,8 +195,8 @@ final class TopicEditor {
         TopicPartition asked = new TopicPartition(expected.topic, partition);
         var request = Map.of(asked, RecordsToDelete.beforeOffset(toTheEnd ? -1 : Math.max(0, start)));
         int unanswered = session.unanswered();
-        DeletedRecords answer = evidence.refusals.outlast(() -> session.change(admin -> Objects.requireNonNull(
-                admin.deleteRecords(request).lowWatermarks().get(asked))));
+        DeletedRecords answer = session.change(admin -> Objects.requireNonNull(
+                admin.deleteRecords(request).lowWatermarks().get(asked)));
         expected.starts[partition] = Math.max(start, expected.starts[partition]);
         expectStart(expected, expected.starts[partition], answer.lowWatermark());
         return !toTheEnd || session.unanswered() == unanswered;
@@ -216,9 +216,8 @@ final class TopicEditor {
 
     private Void set(AdminSession by, Expected expected, String setting, int value) throws Exception {
         var edit = new AlterConfigOp(new ConfigEntry(setting, Integer.toString(value)), AlterConfigOp.OpType.SET);
-        return evidence.refusals.outlast(() ->
-                by.change(admin -> admin.incrementalAlterConfigs(Map.of(expected.resource(), List.of(edit)))
-                        .all()));
+        return by.change(admin -> admin.incrementalAlterConfigs(Map.of(expected.resource(), List.of(edit)))
+                .all());
     }
 
     /** Its value says where it belongs. */

@@ -99,9 +99,6 @@ public final class UpgradeAudit {
         awaitASplit(steps, cluster);
         steps.rollTo(Build.THIS);
         steps.expectLevel(level);
-        if (level == FormatLevel.FIRST && evidence.refusals.checked() == 0) {
-            evidence.complain("no refused change was looked for");
-        }
         if (level < FormatLevel.newest()) {
             steps.raiseLevel();
             steps.refuseTheOldBuild();

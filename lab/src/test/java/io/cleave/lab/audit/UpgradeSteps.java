@@ -26,11 +26,6 @@ final class UpgradeSteps {
 
     private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
 
-    /** These are patterns for clients' names. */
-    private static final String REFUSED_CLIENTS = "(deleter|parted|edited)\\d";
-
-    private static final String NOBODY = "";
-
     private final LocalCluster cluster;
     private final Path keys;
     private final Build old;
@@ -49,20 +44,8 @@ final class UpgradeSteps {
         random = new Random(seed);
     }
 
-    /** A mix with the first level's build refuses deletions and edits, so their clients keep asking, and needn't be served until it ends. */
-    void rollTo(Build build) {
-        if (cluster.admin().format().level() == FormatLevel.FIRST) {
-            int before = evidence.refusals.checked();
-            evidence.refusals.expectDuring(() -> restartInTurn(build, REFUSED_CLIENTS));
-            evidence.tell("%d refused changes were looked for".formatted(evidence.refusals.checked() - before));
-        } else {
-            restartInTurn(build, NOBODY);
-        }
-        awaitEveryClient();
-    }
-
     /** One process at a time, in any order. Some are killed, so that the builds also replay each other's logs. */
-    private void restartInTurn(Build build, String excused) {
+    void rollTo(Build build) {
         List<Runnable> restarts = new ArrayList<>();
         List<ServerProcess> processes = new ArrayList<>(cluster.processes());
         Collections.shuffle(processes, random);
@@ -80,7 +63,7 @@ final class UpgradeSteps {
         for (Runnable restart : restarts) {
             restart.run();
             awaitHealthy();
-            awaitEveryClientBut(excused);
+            awaitEveryClient();
         }
     }
 
@@ -174,16 +157,10 @@ final class UpgradeSteps {
         await("the cluster is healthy", () -> admin.status().healthy());
     }
 
-    private void awaitEveryClient() {
-        awaitEveryClientBut(NOBODY);
-    }
-
     /** Clients repeat what is refused, so otherwise a mix of builds that can't serve some request would go unnoticed. */
-    private void awaitEveryClientBut(String excused) {
+    private void awaitEveryClient() {
         long since = System.nanoTime();
-        Supplier<List<String>> unserved = () -> clients.withoutProgressSince(since).stream()
-                .filter(name -> !name.matches(excused))
-                .toList();
+        Supplier<List<String>> unserved = () -> clients.withoutProgressSince(since);
         if (!Threads.await(
                 PROGRESS_TIMEOUT, Duration.ofMillis(100), () -> unserved.get().isEmpty())) {
             evidence.complain("not served: " + unserved.get());

@@ -42,7 +42,6 @@ import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.kafka.memory.WideRequests;
 import io.cleave.server.kafka.moves.NewLeaders;
-import io.cleave.server.kafka.order.FirstLevelNews;
 import io.cleave.server.kafka.order.Sender;
 import io.cleave.server.kafka.order.Senders;
 import io.cleave.server.kafka.order.TopicTurns;
@@ -121,7 +120,6 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     private final TopicAdminApi topicAdmin;
     private final AdminApis admin;
     private final FirstTable firstTable;
-    private final FirstLevelNews firstLevelNews;
     private final CreatePartitionsApi createPartitions;
     private final TransactionApis transactions;
     private final TransactionAdminApi transactionAdmin;
@@ -212,10 +210,6 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         detours.on(directory::receive);
         context.peers().on(Directory.class, detours::receive);
         context.peers().on(Directory.class, lister::receive);
-        firstLevelNews = new FirstLevelNews(self.id(), context.peers(), tables);
-        context.peers().on(Directory.class, firstLevelNews::receive);
-        context.tables().onChange(table -> firstLevelNews.tableChanged());
-        context.tables().onChange(senders::tableChanged);
         context.tables().onChange(table -> controller.tableChanged(table, senders::controllerChanged));
     }
 
@@ -326,10 +320,9 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
             } else if (request.api() == Api.END_TXN) {
                 request.after(turns.turnOf(request), Runnable::run, work);
             } else if (request.api().changesTopics() || request.api().changesTransactions()) {
-                sender.afterTelling(
-                        firstLevelNews, request, thread, () -> request.after(turns.turnOf(request), thread, work));
+                request.after(turns.turnOf(request), thread, work);
             } else {
-                sender.afterTelling(firstLevelNews, request, thread, () -> request.on(thread, work));
+                request.on(thread, work);
             }
         }
 

@@ -175,6 +175,8 @@ public final class NodeRole implements Monitored, AutoCloseable {
                         (from, question) -> role.groupLag
                                 .answer(question)
                                 .ifPresent(lags -> process.peers().send(from, lags)));
+        process.tables()
+                .onChange(new OlderBuildWatch(process.config().nodeInfo().id())::tableChanged);
         process.tables().onChange(table -> role.thread.post(node -> node.tableChanged(table)));
         role.logs.start(process.peers(), process.tables());
         role.front.start();

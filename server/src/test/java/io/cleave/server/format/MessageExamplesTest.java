@@ -2,8 +2,12 @@ package io.cleave.server.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.MessageOrBuilder;
 import io.cleave.core.Examples;
+import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.format.Format;
+import io.cleave.core.proto.MessageProto;
+import io.cleave.core.protocol.Message;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -47,10 +51,27 @@ class MessageExamplesTest {
         for (Path file : Examples.everyVersionOf(fileOf(shipped))) {
             Map<String, String> examples = Examples.read(file);
             for (int i = 0; !Examples.isRegenerating() && examples.containsKey(i + " bytes"); i++) {
-                assertThat(shipped.format().decode(HexFormat.of().parseHex(examples.get(i + " bytes"))))
-                        .isInstanceOf(shipped.type());
+                byte[] bytes = HexFormat.of().parseHex(examples.get(i + " bytes"));
+                if (!shipped.type().equals(Message.class) || !isRetiredMessage(bytes)) {
+                    assertThat(shipped.format().decode(bytes)).isInstanceOf(shipped.type());
+                }
             }
         }
+    }
+
+    /** Messages are never stored, so a kind may go once no build that this one runs beside sends it. */
+    private static boolean isRetiredMessage(byte[] bytes) throws IOException {
+        ByteReader in = new ByteReader(bytes);
+        in.int8();
+        in.varint();
+        return isOfARetiredKind(MessageProto.Message.parser().parseFrom(bytes, in.position(), in.remaining()));
+    }
+
+    private static boolean isOfARetiredKind(MessageOrBuilder message) {
+        return message.getAllFields().entrySet().stream()
+                .filter(field -> field.getKey().getRealContainingOneof() != null)
+                .anyMatch(kind -> kind.getKey().getOptions().getDeprecated()
+                        || (kind.getValue() instanceof MessageOrBuilder inner && isOfARetiredKind(inner)));
     }
 
     private static String fileOf(ShippedFormat shipped) {

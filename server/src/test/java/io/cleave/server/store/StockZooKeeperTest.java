@@ -187,15 +187,12 @@ class StockZooKeeperTest {
     }
 
     private static StoreSession ownOnly(LocalEnsemble store, int id) {
-        return OwnMembers.require(sessionAt(store, id), store.configOf(id, Map.of()));
+        return OwnMembers.require(sessionAt(store, id));
     }
 
     private static void assertIsRefused(ThrowingCallable call) {
-        await().untilAsserted(() -> assertThatThrownBy(call)
-                .hasMessageContaining(WAY_OUT)
-                .isInstanceOfSatisfying(
-                        OwnMembers.Refused.class,
-                        refusal -> assertThat(refusal.isCertain()).isTrue()));
+        await().untilAsserted(() ->
+                assertThatThrownBy(call).hasMessageContaining(WAY_OUT).isInstanceOf(OwnMembers.Refused.class));
     }
 
     private static long lastLedgerFor(ChainStore reader) {

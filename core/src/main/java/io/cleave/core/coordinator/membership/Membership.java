@@ -14,6 +14,7 @@ import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
+import io.cleave.core.table.OlderBuilds;
 import io.cleave.core.table.Table;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +75,7 @@ public final class Membership {
                 asking.values().stream()
                         .map(Application::info)
                         .filter(info -> DiskAdmission.changesDisk(info, table) && !isDuplicate(info, table))
+                        .filter(info -> olderBuildInTheWay(info, table).isEmpty())
                         .toList());
         for (Application application : asking.values()) {
             boolean allowed = obstacle(application.info(), table).isEmpty()
@@ -148,7 +150,8 @@ public final class Membership {
             // One that is about to replace its old self can then have its partitions back.
             Application application = asking.get(incarnation.node());
             boolean rejoins = application != null
-                    && obstacle(application.info(), index.table()).isEmpty();
+                    && ownObstacle(application.info(), index.table()).isEmpty()
+                    && !OlderBuilds.include(application.info());
             if (!draft.isFull() && !rejoins) {
                 draft.evict(index.memberOf(incarnation), why);
             }
@@ -167,6 +170,10 @@ public final class Membership {
     }
 
     private Optional<String> obstacle(NodeInfo applicant, Table table) {
+        return olderBuildInTheWay(applicant, table).or(() -> ownObstacle(applicant, table));
+    }
+
+    private Optional<String> ownObstacle(NodeInfo applicant, Table table) {
         if (isDuplicate(applicant, table)) {
             return Optional.of(("two processes have node.id %d. The one at %s is a member, and the one at %s waits:"
                             + " stop it, or give it a node.id and an empty data.dir of its own")
@@ -180,6 +187,22 @@ public final class Membership {
         return DiskAdmission.changesDisk(applicant, table)
                 ? Optional.of("node " + applicant.id() + " " + disks.objectionTo(applicant.id()))
                 : Optional.empty();
+    }
+
+    /** A listed node of an older build may be running, until it has been evicted or its successor asks to join. */
+    private Optional<String> olderBuildInTheWay(NodeInfo applicant, Table table) {
+        if (OlderBuilds.include(applicant)) {
+            return Optional.of("node " + applicant.id() + " " + OlderBuilds.ADVICE);
+        }
+        return OlderBuilds.liveIn(table).stream()
+                .filter(listed -> !hasSuccessor(listed, table))
+                .findFirst()
+                .map(listed -> "node " + listed.id() + " hasn't come back yet, and its last run " + OlderBuilds.ADVICE);
+    }
+
+    private boolean hasSuccessor(Member listed, Table table) {
+        Application next = asking.get(listed.id());
+        return next != null && !OlderBuilds.include(next.info()) && !isDuplicate(next.info(), table);
     }
 
     /** One that has the member's own host and port is its successor, whatever its disk. */

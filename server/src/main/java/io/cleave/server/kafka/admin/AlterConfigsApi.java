@@ -76,10 +76,9 @@ record AlterConfigsApi(SettingsEditor editor, Supplier<SettingRules> rules) {
     }
 
     private static @Nullable Refusal objectionTo(KafkaRequest request, Resource resource) {
-        Refusal refusal = resource.type() == ConfigResource.Type.TOPIC.id()
+        return resource.type() == ConfigResource.Type.TOPIC.id()
                 ? Refusal.ofAccess(request, Permission.MANAGE, resource.name(), 0)
                 : NOT_A_TOPIC;
-        return refusal != null ? refusal : Refusal.ofUpgrade(request);
     }
 
     private SettingsEdit editOf(KafkaRequest request, Struct entry) throws InvalidSettingException {

@@ -28,12 +28,6 @@ record DeleteRecordsApi(Broker broker, LogReader logs) {
 
     void handle(KafkaRequest request, Executor thread) {
         RecordDeletions deletions = new RecordDeletions(request);
-        Refusal held = Refusal.ofUpgrade(request);
-        if (held != null) {
-            deletions.items().forEach(item -> item.refuse(held.error()));
-            request.answer(deletions.response());
-            return;
-        }
         CompletableFuture<Long> done = CompletableFuture.completedFuture(0L);
         for (List<RecordDeletions.Item> some : Lists.partition(deletions.items(), PARTITIONS_PER_STEP)) {
             done = done.thenCompose(debtNanos -> after(debtNanos, thread))

@@ -183,10 +183,4 @@ public record Refusal(Errors error, String message) {
             default -> Errors.NOT_LEADER_OR_FOLLOWER;
         };
     }
-
-    /** For a deletion of records or topics, or an edit of settings. */
-    public static @Nullable Refusal ofUpgrade(KafkaRequest request) {
-        String reason = request.lateness().upgradeHold();
-        return reason == null ? null : new Refusal(Errors.POLICY_VIOLATION, reason);
-    }
 }

@@ -3,7 +3,6 @@ package io.cleave.server.kafka.order;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.cleave.common.Tags;
-import io.cleave.core.Bugs;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.ordering.Attempt;
 import io.cleave.core.ordering.ClientConnection;
@@ -19,7 +18,6 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.protocol.types.RawTaggedField;
@@ -126,33 +124,6 @@ public final class Sender {
         }
     }
 
-    /** Runs the request's next step on the I/O thread and in its turn, once the nodes of commit 5ad369d know what they must of it. */
-    public void afterTelling(FirstLevelNews news, KafkaRequest request, Executor queryThread, Runnable step) {
-        if (gatewayClient == null
-                || namedKey.isEmpty()
-                || !FirstLevelSubjects.REQUESTS.contains(request.api())
-                || !news.isNeeded()) {
-            step.run();
-            return;
-        }
-        long key = namedKey.getAsLong();
-        long connection = gatewayClient.id;
-        long beganBy = request.lateness().attempt().beganByNanos();
-        CompletableFuture<Boolean> told = new CompletableFuture<>();
-        request.on(queryThread, () -> {
-            var unused = news.tell(new FirstLevelSubjects(request, key), connection, beganBy)
-                    .thenAccept(told::complete)
-                    .exceptionally(Bugs::report);
-        });
-        request.inTurnAfter(told, isHeard -> {
-            if (isHeard) {
-                step.run();
-            } else {
-                request.hangUp("a node of commit 5ad369d can't be told of its change, and hasn't been evicted");
-            }
-        });
-    }
-
     static long hash(Object... parts) {
         Hasher hasher = Hashing.murmur3_128().newHasher();
         for (Object part : parts) {
@@ -216,14 +187,9 @@ public final class Sender {
         }
 
         @Override
-        public @Nullable String upgradeHold() {
-            return isThroughOldGateway && api == Api.DELETE_RECORDS ? UpgradeHold.OLD_GATEWAY : all.hold.reason();
-        }
-
-        @Override
         public @Nullable String actUnlessLate(Runnable act) {
-            if (api.changesTopics() && all.hold.mayBeFromTheMix(attempt)) {
-                return Senders.FROM_THE_MIX;
+            if (api == Api.DELETE_RECORDS && isThroughOldGateway) {
+                return "its gateway is of a build that could repeat a deletion unnoticed, and must be replaced";
             }
             // The owner compares a named ring with the range's epoch, which is exact.
             boolean ownerChecksRing = namedRing > 0 && api.ordering() == Ordering.CLAIM_AND_RING;

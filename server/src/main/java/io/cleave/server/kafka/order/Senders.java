@@ -2,7 +2,6 @@ package io.cleave.server.kafka.order;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multimap;
-import io.cleave.core.table.Table;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -13,10 +12,6 @@ public final class Senders {
             "this node has been evicted since the connection began, so its change may be an old one";
     private static final String REPLACED = "its gateway has since opened another connection for the same client";
 
-    static final String FROM_THE_MIX =
-            "nodes of commit 5ad369d have run since the connection began, so its change may be an old one";
-
-    final UpgradeHold hold = new UpgradeHold();
     final long server = ThreadLocalRandom.current().nextLong();
     final IdleAdmins admins = new IdleAdmins();
     final PlainSenders plainSenders = new PlainSenders();
@@ -41,12 +36,6 @@ public final class Senders {
         }
         admins.retireAll();
         plainSenders.closeAll();
-    }
-
-    public void tableChanged(Table table) {
-        if (hold.tableChanged(table, System.nanoTime())) {
-            admins.retireAll();
-        }
     }
 
     /** Deletions are now refused on every open connection. */

@@ -152,7 +152,6 @@ public final class TopicAdminApi {
         List<PartitionRef> legal = new ArrayList<>();
         for (PartitionRef topic : asked.topics()) {
             Refusal refusal = decisions.refusalOf(topic);
-            refusal = refusal != null ? refusal : Refusal.ofUpgrade(request);
             if (refusal == null) {
                 legal.add(topic);
             } else {

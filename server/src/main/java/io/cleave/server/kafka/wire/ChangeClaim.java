@@ -19,9 +19,4 @@ public interface ChangeClaim {
      */
     @Nullable
     String actUnlessLate(Runnable act);
-
-    /** Why nothing may be deleted or edited just now, or null. */
-    default @Nullable String upgradeHold() {
-        return null;
-    }
 }

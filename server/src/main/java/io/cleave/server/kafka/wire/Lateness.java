@@ -42,11 +42,6 @@ public final class Lateness {
         return claim().attempt();
     }
 
-    /** For a deletion or an edit: why it must be refused until an upgrade has ended, or null. */
-    public @Nullable String upgradeHold() {
-        return claim == null ? null : claim.upgradeHold();
-    }
-
     /** Completes on the I/O thread, once {@link #actUnlessLate} knows of any hang-up that has reached this machine. */
     public CompletableFuture<Void> catchUpWithClient() {
         return connection.catchUp();

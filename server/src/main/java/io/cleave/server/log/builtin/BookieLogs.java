@@ -273,9 +273,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     public BiConsumer<Address, Records> shareChains(Network network) {
         chains.borrowed().connect(network, tables);
         return (from, message) -> {
-            if (message instanceof Records.Wanted wanted) {
-                network.send(from, Records.Found.of(wanted.id(), List.of()));
-            } else if (message instanceof Records.ChainWanted wanted) {
+            if (message instanceof Records.ChainWanted wanted) {
                 ChainFollower following = follower;
                 chains.borrowed()
                         .lend(from, wanted.logId(), following == null ? 0 : following.currentAt(wanted.logId()));

@@ -1,5 +1,6 @@
 package io.cleave.server.log.time;
 
+import io.cleave.server.util.RunSeed;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.Random;
@@ -50,7 +51,7 @@ public class SystemScheduler implements Scheduler {
 
     @Override
     public Random newRandom() {
-        return new Random();
+        return RunSeed.newRandom();
     }
 
     @Override

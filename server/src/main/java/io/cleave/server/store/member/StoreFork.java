@@ -64,7 +64,7 @@ public final class StoreFork {
      * no other that is configured may say otherwise. It blocks.
      */
     public static boolean isForked(StoreSession session, Config config, String newClusterId) {
-        return OwnMembers.storeIdOf(session, config).equals(Optional.of(storeIdOf(newClusterId)))
+        return OwnMembers.storeIdOf(session).equals(Optional.of(storeIdOf(newClusterId)))
                 && !namesUnforkedMember(config, newClusterId);
     }
 

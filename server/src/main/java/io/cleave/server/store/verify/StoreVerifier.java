@@ -212,7 +212,7 @@ public final class StoreVerifier implements AutoCloseable {
                     verify();
                     boolean unused = wake.tryAcquire(LOOK_AGAIN.toMillis(), TimeUnit.MILLISECONDS);
                 } catch (OwnMembers.Refused stock) {
-                    if (stock.isCertain() && !hasUsedStore) {
+                    if (!hasUsedStore) {
                         throw new ConfigException(String.valueOf(stock.getMessage()));
                     }
                     refuse(trust.round(), String.valueOf(stock.getMessage()));

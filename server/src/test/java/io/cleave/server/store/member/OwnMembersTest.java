@@ -3,7 +3,6 @@ package io.cleave.server.store.member;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cleave.server.config.Config;
 import io.cleave.server.store.LocalEnsemble;
 import io.cleave.server.store.MemberStatus;
 import io.cleave.server.store.StoreSession;
@@ -11,9 +10,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
@@ -33,7 +30,7 @@ class OwnMembersTest {
                     .until(() -> StatusExchange.fetch(store.address(1), Optional.empty()), Optional::isPresent)
                     .orElseThrow();
 
-            assertThat(OwnMembers.storeIdOf(store.connect(), store.configOf(1, Map.of())))
+            assertThat(OwnMembers.storeIdOf(store.connect()))
                     .contains(polled.identity().storeId());
         }
     }
@@ -46,43 +43,7 @@ class OwnMembersTest {
                 List<ACL> admins = Arrays.asList(new ACL(ZooDefs.Perms.ALL, new Id("digest", "admin:secret")));
                 session.current().setACL(OwnMembers.ASKED, admins, -1);
 
-                assertThatThrownBy(OwnMembers.require(session, store.configOf(1, Map.of()))::checkMember)
-                        .isInstanceOf(OwnMembers.Refused.class);
-            } finally {
-                server.shutdown();
-            }
-        }
-    }
-
-    /** As a member of 5ad369d does. While it gives no answer it isn't used, but that is no reason to exit. */
-    @Test
-    void aServerThatIntroducesItselfOnlyInAPollIsUsedOnceItHas() throws Exception {
-        try (LocalEnsemble store = new LocalEnsemble(folder, 1)) {
-            Config config = store.configOf(1, Map.of());
-            ServerCnxnFactory server = startStockIn(store);
-            try (StatusExchange polls = new StatusExchange(Ensemble.of(config));
-                    StoreSession session = OwnMembers.require(store.connect(), config)) {
-                AtomicReference<Optional<MemberStatus>> answer = new AtomicReference<>(Optional.empty());
-                polls.answerWith(answer::get);
-                assertThatThrownBy(session::checkMember)
-                        .isInstanceOfSatisfying(
-                                OwnMembers.Refused.class,
-                                refusal -> assertThat(refusal.isCertain()).isFalse());
-
-                answer.set(Optional.of(new MemberStatus(
-                        1,
-                        MemberStatus.Trust.CAUGHT_UP,
-                        1,
-                        1,
-                        1,
-                        "",
-                        MemberStatus.Progress.NONE,
-                        new MemberStatus.Identity("older", true, List.of(store.address(1)), 1),
-                        "")));
-
-                LocalEnsemble.await()
-                        .ignoreExceptions()
-                        .until(() -> OwnMembers.storeIdOf(session, config), Optional.of("older")::equals);
+                assertThatThrownBy(OwnMembers.require(session)::checkMember).isInstanceOf(OwnMembers.Refused.class);
             } finally {
                 server.shutdown();
             }
