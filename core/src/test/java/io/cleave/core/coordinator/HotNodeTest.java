@@ -2,7 +2,13 @@ package io.cleave.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.ring.Address;
+import io.cleave.core.table.Child;
+import io.cleave.core.table.FormatLevel;
+import io.cleave.core.table.Split;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A hot node is evicted before the usual timeout, but only where that is unlikely to be a mistake. */
@@ -146,6 +152,58 @@ class HotNodeTest {
         stage.nodes.get(1).heartbeatMs = 40;
         stage.run(3000);
         assertThat(isEvictedAfter(460, 0, 1)).isFalse();
+    }
+
+    @Test
+    void aSuspectWhoseSplitGoesToAllOtherNodesIsNotToldToReadItsOwnLog() {
+        stage.copied = 0.5;
+        Split split = stage.granted(ScriptedCluster.divide(0, 6, ScriptedCluster.PLAIN));
+        assertThat(split.moving().stream().map(Child::destination).distinct()).hasSize(5);
+        assertThat(isEvictedAfter(160, 0)).isFalse();
+        assertThat(stage.nodes).anyMatch(node -> node.warnings > 0);
+        assertThat(List.of(stage.nodes.get(0), stage.nodes.get(3))).allMatch(node -> node.warnings == 0);
+    }
+
+    @Test
+    void aFollowerInheritsEvenIfTheNodeIsBackFirst() {
+        ScriptedCluster.Actor follower = stage.nodes.stream()
+                .filter(node -> node.following.node() == 0)
+                .findFirst()
+                .orElseThrow();
+        stage.bookiesAnswer = false;
+        stage.nodes.get(0).run++;
+        stage.run(400);
+        stage.bookiesAnswer = true;
+        stage.runUntil(() -> stage.table.evicted().isEmpty());
+        assertThat(stage.node(stage.partition(0).owner())).isSameAs(follower);
+    }
+
+    @Test
+    void aFewBadMachinesAmongManyLengthenOnlyTheirOwnTimeouts() {
+        assertThat(isEvictedAmongManyAfterPausesOf(5, 9)).isTrue();
+        assertThat(isEvictedAmongManyAfterPausesOf(5, 9, 13)).isFalse();
+        assertThat(isEvictedAmongManyAfterPausesOf(16)).isFalse();
+    }
+
+    /** Node 0 is the hot one, and node 16 its neighbour, among 16 machines. */
+    private static boolean isEvictedAmongManyAfterPausesOf(int... paused) {
+        List<ScriptedCluster.Actor> founders = IntStream.range(0, 32)
+                .mapToObj(id -> new ScriptedCluster.Actor(id, Address.ANY_DISK, "m" + id % 16))
+                .toList();
+        ScriptedCluster many = new ScriptedCluster(founders, 32, FormatLevel.newest());
+        many.heatOf = partition -> partition.owner().node() == 0 ? 40_000.0 : 0;
+        founders.get(0).heartbeatMs = 40;
+        many.durableEntries = () -> 7;
+        many.run(CALM_MS);
+        for (int node : paused) {
+            founders.get(node).silent = true;
+            many.run(600);
+            founders.get(node).silent = false;
+            many.run(200);
+        }
+        founders.get(0).silent = true;
+        many.run(320);
+        return many.down().contains(0);
     }
 
     /** Silences the nodes for so long, and says whether the first was evicted meanwhile. */

@@ -103,12 +103,14 @@ public final class HeirPlanner {
 
     /**
      * Who gets each of its partitions, the heaviest first. A partition that fits in nobody's memory is left out, since it
-     * would kill one heir after another. Only its own node is always given it back.
+     * would kill one heir after another. Only its own node is always given it back. That has forgotten all it had, so a
+     * follower goes before it.
      */
     Map<Partition, Member> of(Incarnation dead, TableIndex index, Placement placement) {
         Member self = index.memberOf(dead);
         if (failureDetector.isFit(self.incarnation()) && !self.draining()) {
-            return share(dead, List.of(self), Map.of(), index, placement);
+            List<Member> heirs = followerAmong(index.table().members(), dead).orElse(List.of(self));
+            return share(dead, heirs, Map.of(), index, placement);
         }
         Map<Long, Member> planned = new HashMap<>(warned.getOrDefault(dead, Map.of()));
         List<Member> fit = placement.roomiestFirst();
@@ -154,12 +156,16 @@ public final class HeirPlanner {
 
     /** Any other heir would have the whole replay before it. */
     private List<Member> followerOr(List<Member> candidates, Incarnation writer) {
+        return followerAmong(candidates, writer).orElse(candidates);
+    }
+
+    private Optional<List<Member>> followerAmong(List<Member> candidates, Incarnation writer) {
         return candidates.stream()
                 .filter(member ->
                         failureDetector.followedBy(member.incarnation()).equals(writer))
+                .filter(member -> failureDetector.isFit(member.incarnation()))
                 .findFirst()
-                .map(List::of)
-                .orElse(candidates);
+                .map(List::of);
     }
 
     /** The answer is of no interest. Asking connects us to the log's bookies, and loads the code that talks to them. */
@@ -177,7 +183,7 @@ public final class HeirPlanner {
             }
         }
         for (Partition partition : index.givenBy(suspect)) {
-            if (failureDetector.isHeard(partition.owner())) {
+            if (failureDetector.isHeard(partition.owner()) && !partition.owner().equals(suspect)) {
                 shares.computeIfAbsent(index.memberOf(partition.owner()), unused -> new ArrayList<>())
                         .add(partition.range());
             }
@@ -203,10 +209,12 @@ public final class HeirPlanner {
                 long bytes = loads.heapBytesOf(partition);
                 Predicate<Member> apart = apartFromHandOver(partition, index)
                         .and(member -> !failureDetector.gotStuckOn(partition, member.id()));
-                // Its own node has held it before, so needs no margin for a wrong guess.
+                // Its own node has held it before, so needs no margin for a wrong guess. A hot suspect and its
+                // neighbours still count as fit, but have enough to do without reading its log.
                 Predicate<Member> fits = member -> member.id() == dead.node()
-                        ? placement.hasRoomWithReserve(member, bytes)
-                        : placement.canInherit(member, partition);
+                        ? !member.incarnation().equals(dead) && placement.hasRoomWithReserve(member, bytes)
+                        : !failureDetector.mayFailTogether(member.incarnation(), dead)
+                                && placement.canInherit(member, partition);
                 Optional.ofNullable(planned.get(partition.id()))
                         .filter(apart.and(fits))
                         .or(() -> heirFor(bytes, fits, apart, heirs, placement))

@@ -7,8 +7,9 @@ import io.cleave.core.protocol.Control;
  * How long a hot node may be silent. It is a quarter of the usual timeout while the cluster runs smoothly, and rises to
  * the whole of it where healthy nodes have lately paused.
  *
- * <p>Pauses anywhere in the cluster count, since the hot node's own first pause would come too late to learn from.
- * Whole machines pause more rarely than single processes do, so they have a history of their own.
+ * <p>Pauses on other machines count too, since the hot node's own first pause would come too late to learn from. But some machine
+ * of a large cluster has always just paused, so the worst eighth of them are left out. Whole machines pause more rarely than single
+ * processes do, so they have a history of their own.
  */
 final class AdaptiveTimeout {
     private static final int SHORTEST_SHARE = 4;
@@ -17,18 +18,16 @@ final class AdaptiveTimeout {
     private static final int FALSE_ALARM_HALF_LIFE_IN_TIMEOUTS = 1800;
 
     private final long usualMs;
-    private final PauseHistory processes;
-    private final PauseHistory machines;
+    private final PausesByMachine processes;
+    private final PausesByMachine machines;
     private final PauseHistory falseAlarms;
 
     AdaptiveTimeout(TermClock time, long usualMs) {
         this.usualMs = usualMs;
-        processes = new PauseHistory(time, PAUSE_HALF_LIFE_IN_TIMEOUTS * usualMs);
-        machines = new PauseHistory(time, PAUSE_HALF_LIFE_IN_TIMEOUTS * usualMs);
-        falseAlarms = new PauseHistory(time, FALSE_ALARM_HALF_LIFE_IN_TIMEOUTS * usualMs);
         // A new term has seen nothing yet, so it begins with the usual timeout.
-        processes.record(usualMs / MARGIN);
-        machines.record(usualMs / MARGIN);
+        processes = new PausesByMachine(time, PAUSE_HALF_LIFE_IN_TIMEOUTS * usualMs, usualMs / MARGIN);
+        machines = new PausesByMachine(time, PAUSE_HALF_LIFE_IN_TIMEOUTS * usualMs, usualMs / MARGIN);
+        falseAlarms = new PauseHistory(time, FALSE_ALARM_HALF_LIFE_IN_TIMEOUTS * usualMs);
     }
 
     long shortestMs() {
@@ -36,9 +35,9 @@ final class AdaptiveTimeout {
     }
 
     /** @param machineSilentMs for how long nothing at all had come from the late node's machine */
-    void heartbeatWasLate(long lateMs, long machineSilentMs) {
-        processes.record(Math.min(usualMs, lateMs));
-        machines.record(Math.min(usualMs, Math.min(lateMs, machineSilentMs)));
+    void heartbeatWasLate(String machine, long lateMs, long machineSilentMs) {
+        processes.record(machine, Math.min(usualMs, lateMs));
+        machines.record(machine, Math.min(usualMs, Math.min(lateMs, machineSilentMs)));
     }
 
     /** A node that was evicted early had only paused. */
@@ -46,16 +45,16 @@ final class AdaptiveTimeout {
         falseAlarms.record(Math.min(usualMs, pauseMs));
     }
 
-    long forProcessMs() {
-        return allowingFor(processes);
+    long forProcessMs(String machine) {
+        return allowingFor(processes.toExpectMs(machine));
     }
 
-    long forMachineMs() {
-        return allowingFor(machines);
+    long forMachineMs(String machine) {
+        return allowingFor(machines.toExpectMs(machine));
     }
 
-    private long allowingFor(PauseHistory pauses) {
-        long pauseMs = Math.max(pauses.longestMs(), falseAlarms.longestMs());
+    private long allowingFor(long expectedMs) {
+        long pauseMs = Math.max(expectedMs, falseAlarms.longestMs());
         long neededMs = Control.LookAt.heartbeatMsFor(shortestMs()) + MARGIN * pauseMs;
         return Math.min(usualMs, Math.max(shortestMs(), neededMs));
     }

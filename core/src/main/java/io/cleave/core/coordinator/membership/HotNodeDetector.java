@@ -101,7 +101,7 @@ public final class HotNodeDetector {
                 node != null && time.since(node.since) > usualTimeoutMs ? timeout.shortestMs() : usualTimeoutMs);
         failureDetector
                 .silenceMs(from)
-                .ifPresent(silenceMs -> timeout.heartbeatWasLate(silenceMs - dueInMs, silenceOf(machine)));
+                .ifPresent(silenceMs -> timeout.heartbeatWasLate(machine, silenceMs - dueInMs, silenceOf(machine)));
         machineHeardAt.put(machine, time.now());
         lostMachines.remove(machine);
         if (node != null) {
@@ -184,7 +184,7 @@ public final class HotNodeDetector {
                 lostMachines.isEmpty() ? List.<Member>of() : index.table().members()) {
             String machine = member.info().machine();
             if (lostMachines.contains(machine)
-                    && silenceOf(machine) >= machineTimeoutMs()
+                    && silenceOf(machine) >= machineTimeoutMs(machine)
                     && failureDetector.mayEvictEarly(member.incarnation())) {
                 overdue.putIfAbsent(
                         member.incarnation(), "its machine has been silent for " + silenceOf(machine) + " ms");
@@ -211,14 +211,15 @@ public final class HotNodeDetector {
 
     private boolean isSilentFor(double shareOfTimeout, Incarnation incarnation, HotNode node, TableIndex index) {
         return (!surge.isOn()
-                        && failureDetector.silenceMs(incarnation).orElse(0) >= shareOfTimeout * timeout.forProcessMs())
-                || (silenceOf(node.machine) >= shareOfTimeout * machineTimeoutMs()
+                        && failureDetector.silenceMs(incarnation).orElse(0)
+                                >= shareOfTimeout * timeout.forProcessMs(node.machine))
+                || (silenceOf(node.machine) >= shareOfTimeout * machineTimeoutMs(node.machine)
                         && hasNeighbour(incarnation, node, index));
     }
 
     /** Long enough for each of the machine's other nodes to have missed two heartbeats. */
-    private long machineTimeoutMs() {
-        return Math.max(timeout.forMachineMs(), 2 * Control.LookAt.heartbeatMsFor(usualTimeoutMs));
+    private long machineTimeoutMs(String machine) {
+        return Math.max(timeout.forMachineMs(machine), 2 * Control.LookAt.heartbeatMsFor(usualTimeoutMs));
     }
 
     private long silenceOf(String machine) {
