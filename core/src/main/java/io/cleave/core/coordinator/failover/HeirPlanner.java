@@ -109,8 +109,14 @@ public final class HeirPlanner {
     Map<Partition, Member> of(Incarnation dead, TableIndex index, Placement placement) {
         Member self = index.memberOf(dead);
         if (failureDetector.isFit(self.incarnation()) && !self.draining()) {
-            List<Member> heirs = followerAmong(index.table().members(), dead).orElse(List.of(self));
-            return share(dead, heirs, Map.of(), index, placement);
+            long bytes =
+                    index.ownedBy(dead).stream().mapToLong(loads::heapBytesOf).sum();
+            Member heir = followerAmong(index.table().members(), dead)
+                    .filter(follower -> !failureDetector.isRetiring(follower)
+                            && !failureDetector.lacksStore(follower.incarnation())
+                            && placement.hasRoomWithReserve(follower, bytes))
+                    .orElse(self);
+            return share(dead, List.of(heir), Map.of(), index, placement);
         }
         Map<Long, Member> planned = new HashMap<>(warned.getOrDefault(dead, Map.of()));
         List<Member> fit = placement.roomiestFirst();
@@ -156,16 +162,15 @@ public final class HeirPlanner {
 
     /** Any other heir would have the whole replay before it. */
     private List<Member> followerOr(List<Member> candidates, Incarnation writer) {
-        return followerAmong(candidates, writer).orElse(candidates);
+        return followerAmong(candidates, writer).map(List::of).orElse(candidates);
     }
 
-    private Optional<List<Member>> followerAmong(List<Member> candidates, Incarnation writer) {
+    private Optional<Member> followerAmong(List<Member> candidates, Incarnation writer) {
         return candidates.stream()
                 .filter(member ->
                         failureDetector.followedBy(member.incarnation()).equals(writer))
                 .filter(member -> failureDetector.isFit(member.incarnation()))
-                .findFirst()
-                .map(List::of);
+                .findFirst();
     }
 
     /** The answer is of no interest. Asking connects us to the log's bookies, and loads the code that talks to them. */
