@@ -4,10 +4,13 @@ package io.cleave.client;
  * One try at storing an append.
  *
  * @param node whom it was sent to
+ * @param relay the node that passed it on to that one, or {@link #DIRECT}
  * @param ringVersion the client's, as named in the request
  * @param sentAtNanos just before it was sent
  */
-public record Attempt(int node, long ringVersion, long sentAtNanos, Result result) {
+public record Attempt(int node, int relay, long ringVersion, long sentAtNanos, Result result) {
+    public static final int DIRECT = -1;
+
     public enum Result {
         /** The node acknowledged it. An earlier attempt may be the one that stored it. */
         STORED,

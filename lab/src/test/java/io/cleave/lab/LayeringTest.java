@@ -72,11 +72,14 @@ class LayeringTest {
                 .check(SHIPPED);
     }
 
+    /** The lab looks a log's copies up, to strike one. */
     @Test
     void theLogHasFewWaysIn() {
         noClasses()
                 .that()
                 .resideOutsideOfPackage("io.cleave.server.log..")
+                .and()
+                .doNotHaveFullyQualifiedName("io.cleave.lab.run.HotTargets")
                 .should()
                 .dependOnClassesThat()
                 .haveNameMatching("io\\.cleave\\.server\\.log\\.\\w+\\.(?!(CopyReport|ExpiryForecast)$).*")

@@ -82,10 +82,14 @@ final class Layout {
         for (int id = 0; id < hosts.bookiesFor(spec.machines()); id++) {
             String name = StockRole.BOOKIE.processName(id);
             founders.add(
-                    place(name, hosts.claim(name), Map.of(Setting.ROLES, "", Setting.NODE_MACHINE, "machine-" + id)));
+                    place(name, hosts.claim(name), Map.of(Setting.ROLES, "", Setting.NODE_MACHINE, machineName(id))));
         }
         String name = StockRole.AUTO_RECOVERY.processName(1);
         founders.add(place(name, hosts.claim(name), Map.of(Setting.ROLES, "")));
+    }
+
+    static String machineName(int number) {
+        return "machine-" + number;
     }
 
     /** Store members, then coordinators, then nodes, then any of BookKeeper's processes. */
@@ -96,7 +100,7 @@ final class Layout {
     Place node(int id, Host host) {
         Map<Setting, String> own = new EnumMap<>(Setting.class);
         own.put(Setting.NODE_ID, Integer.toString(id));
-        own.put(Setting.NODE_MACHINE, "machine-" + id % spec.machines());
+        own.put(Setting.NODE_MACHINE, machineName(id % spec.machines()));
         String roles = spec.coordinators() == 0 ? "node,coordinator" : "node";
         if (spec.storeMembers() == 0 && id < spec.nodes()) {
             roles += ",store";

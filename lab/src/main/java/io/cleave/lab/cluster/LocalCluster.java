@@ -81,10 +81,11 @@ public final class LocalCluster implements AutoCloseable {
      * Starts this machine's share of a cluster that spans a fleet, and doesn't wait for the rest. If this process is
      * ended before it closes the cluster, the data stays, and a later call that isn't {@code founding} carries on.
      */
-    public static LocalCluster startPart(Path folder, ClusterSpec spec, Fleet fleet, boolean founding) {
+    public static LocalCluster startPart(
+            Path folder, ClusterSpec spec, Fleet fleet, boolean founding, List<String> jvmOptions) {
         Sizing sizing = Sizing.ofThisPart((spec.nodes() + fleet.nodeHosts() - 1) / fleet.nodeHosts());
         LocalCluster cluster = new LocalCluster(
-                folder, spec.withMachines(fleet.nodeHosts()), fleet.places(), sizing, founding, List.of());
+                folder, spec.withMachines(fleet.nodeHosts()), fleet.places(), sizing, founding, jvmOptions);
         Runtime.getRuntime()
                 .addShutdownHook(new Thread(() -> cluster.processes.forEach(ServerProcess::retire), "lab-clean-up"));
         cluster.processes.forEach(ServerProcess::start);
@@ -140,6 +141,14 @@ public final class LocalCluster implements AutoCloseable {
         return bookies().stream()
                 .filter(bookie ->
                         others.stream().anyMatch(other -> other.machine().equals(bookie.machine())))
+                .toList();
+    }
+
+    /** Its nodes and its stock bookie. */
+    public List<ServerProcess> machine(int number) {
+        String name = Layout.machineName(number);
+        return processes.stream()
+                .filter(process -> process.machine().equals(name))
                 .toList();
     }
 

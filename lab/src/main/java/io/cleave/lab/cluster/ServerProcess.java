@@ -2,6 +2,7 @@ package io.cleave.lab.cluster;
 
 import io.cleave.core.Invariant;
 import io.cleave.core.ring.Address;
+import io.cleave.lab.agent.SlowSyncs;
 import io.cleave.lab.os.Affinity;
 import io.cleave.lab.os.Folders;
 import io.cleave.lab.os.Heaps;
@@ -46,6 +47,8 @@ public final class ServerProcess {
     private boolean killed;
     private boolean retired;
     private int pauses;
+    private int withheld;
+    private Duration syncDelay = Duration.ZERO;
     private int lives;
     private double cpuOfEarlierLives;
     private double cpuOfThisLife;
@@ -60,6 +63,9 @@ public final class ServerProcess {
         this.host = place.host();
         this.sizing = sizing;
         this.config = here ? folder.config() : place.config();
+        if (here) {
+            SlowSyncs.reset(folder.path());
+        }
     }
 
     public String name() {
@@ -188,8 +194,28 @@ public final class ServerProcess {
     }
 
     public synchronized void resume() {
-        if (pauses > 0 && --pauses == 0) {
+        if (pauses > 0 && --pauses == 0 && withheld == 0) {
             signal(Signal.CONTINUE);
+        }
+    }
+
+    /** Stops it until {@link #release}, as a busy host would. It doesn't count as paused, since other parts can't know of this. */
+    public synchronized void withhold() {
+        withheld++;
+        signal(Signal.STOP);
+    }
+
+    public synchronized void release() {
+        if (--withheld == 0 && pauses == 0) {
+            signal(Signal.CONTINUE);
+        }
+    }
+
+    /** Delays add up, and a negative one takes one back. It must have been started with {@link SlowSyncs#jvmOptions}. */
+    public synchronized void delaySyncs(Duration more) {
+        syncDelay = syncDelay.plus(more);
+        if (here) {
+            SlowSyncs.setDelay(folder.path(), syncDelay);
         }
     }
 

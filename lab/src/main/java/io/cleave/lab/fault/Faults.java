@@ -1,17 +1,22 @@
 package io.cleave.lab.fault;
 
+import io.cleave.lab.agent.SlowSyncs;
 import io.cleave.lab.bookkeeper.StockRole;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.lab.cluster.Readdressing;
 import io.cleave.lab.cluster.ServerProcess;
+import io.cleave.lab.history.LabClock;
 import io.cleave.lab.net.Party;
 import io.cleave.lab.net.VirtualNetwork;
 import io.cleave.lab.os.Programs;
 import io.cleave.lab.os.Signal;
 import io.cleave.lab.workload.Action;
 import io.cleave.lab.workload.Event;
+import io.cleave.lab.workload.StolenCores;
 import io.cleave.lab.workload.Target;
+import io.cleave.lab.workload.Workload;
 import io.cleave.server.config.Role;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -48,6 +53,32 @@ public final class Faults {
                 || (action instanceof Action.Pause pause && pause.target() == Target.CLIENTS);
     }
 
+    /** What the servers must be started with for these events. Files that they need go into {@code folder}. */
+    public static List<String> jvmOptions(List<Event> events, Path folder) {
+        return events.stream().anyMatch(event -> event.action() instanceof Action.SlowDisk)
+                ? SlowSyncs.jvmOptions(folder)
+                : List.of();
+    }
+
+    /** Starves the machines as the workload's stolen_cores says, from the start of the warm-up to the end of the traffic. */
+    public Starvation stealCores(Workload workload, long clockStart) {
+        StolenCores stolen = workload.cluster().stolenCores();
+        long from = clockStart - LabClock.micros(workload.traffic().warmup());
+        long until = clockStart + LabClock.micros(workload.traffic().duration());
+        Starvation starvation = new Starvation(workload.seed());
+        for (int machine : stolen.byMachine().keySet()) {
+            if (cluster.machine(machine).stream().anyMatch(ServerProcess::isHere)) {
+                starvation.add(
+                        () -> cluster.machine(machine),
+                        now -> now < from || now >= until
+                                ? 1
+                                : stolen.shareOf(machine, (now - from) / LabClock.SECOND));
+            }
+        }
+        starvation.begin();
+        return starvation;
+    }
+
     /** Copies the disks that some action may later roll back. One at a time, since each process stops for its copy. */
     public void saveDisks(List<Event> events) {
         Set<Role> roles = EnumSet.noneOf(Role.class);
@@ -56,7 +87,16 @@ public final class Faults {
                 roles.addAll(
                         switch (kill.target()) {
                             case STORE, STORE_LEADER, STORE_FOLLOWER -> List.of(Role.STORE);
-                            case SOURCE, SOURCE_MACHINE, DESTINATION, NODE, MACHINE, BOOKIE -> List.of(Role.NODE);
+                            case SOURCE,
+                                    SOURCE_MACHINE,
+                                    DESTINATION,
+                                    HOT_OWNER,
+                                    HOT_MACHINE,
+                                    HOT_COPY,
+                                    HOT_RELAY,
+                                    NODE,
+                                    MACHINE,
+                                    BOOKIE -> List.of(Role.NODE);
                             case COORDINATOR -> List.of(Role.COORDINATOR);
                             case ZONE, SOURCE_ZONE, COORDINATOR_ZONE, STORE_LEADER_ZONE, ALL, CLIENTS ->
                                 List.of(Role.values());
@@ -71,11 +111,19 @@ public final class Faults {
 
     /** Changes nothing. Empty if nobody plays the target's part just now, as while the store elects a leader. */
     public Optional<Fault> aim(Action action, RoleAssignment assignment, long seed) {
-        Victims victims = new Victims(cluster, assignment, seed);
+        return aim(action, new Victims(cluster, assignment, seed), seed)
+                .map(fault -> new Fault(fault.detail() + assignment.hot().note(), fault.strike(), fault.repairs()));
+    }
+
+    private Optional<Fault> aim(Action action, Victims victims, long seed) {
         if (action instanceof Action.Pause pause) {
             return pause.target() == Target.CLIENTS
                     ? Optional.of(pauseClients(pause.length()))
                     : running(victims.of(pause.target())).map(party -> pause(party, pause.length()));
+        } else if (action instanceof Action.Starve starve) {
+            return running(victims.of(starve.target())).map(party -> starve(party, starve, seed));
+        } else if (action instanceof Action.SlowDisk slow) {
+            return running(victims.withTheirBookies(victims.of(slow.target()))).map(party -> slowDisk(party, slow));
         } else if (action instanceof Action.Kill kill) {
             Party target = victims.of(kill.target());
             return running(kill.disk() == Action.Disk.KEPT ? target : victims.withTheirBookies(target))
@@ -111,6 +159,24 @@ public final class Faults {
                 party.toString(),
                 each(party, ServerProcess::pause),
                 List.of(new Fault.Repair(length, each(party, ServerProcess::resume))));
+    }
+
+    private static Fault starve(Party party, Action.Starve starve, long seed) {
+        Starvation starvation = new Starvation(seed);
+        starvation.addAll(party.processes(), starve.share());
+        return new Fault(
+                party + ", running for " + starve.share() + " of the time",
+                starvation::begin,
+                List.of(new Fault.Repair(starve.length(), starvation::close)));
+    }
+
+    private static Fault slowDisk(Party party, Action.SlowDisk slow) {
+        return new Fault(
+                party + ", each sync by " + slow.delay().toMillis() + " ms",
+                each(party, process -> process.delaySyncs(slow.delay())),
+                List.of(new Fault.Repair(
+                        slow.length(),
+                        each(party, process -> process.delaySyncs(slow.delay().negated())))));
     }
 
     /** The clients live in this process, so another one stops and wakes it, after a moment to note the time. */

@@ -46,6 +46,9 @@ final class Victims {
             case SOURCE -> node(assignment.source());
             case SOURCE_MACHINE -> nodesBeside(node(assignment.source()).processes());
             case DESTINATION -> node(assignment.destination());
+            case HOT_OWNER -> node(assignment.hot().node(target));
+            case HOT_MACHINE, HOT_COPY, HOT_RELAY ->
+                nodesBeside(node(assignment.hot().node(target)).processes());
             case STORE -> Party.of(cluster.storeMembers());
             case STORE_LEADER -> Party.of(storeMembersIn("leader|standalone"));
             case STORE_FOLLOWER -> Party.of(draw(storeMembersIn("follower"), 1));

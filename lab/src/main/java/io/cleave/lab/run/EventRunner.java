@@ -30,6 +30,7 @@ final class EventRunner implements AutoCloseable {
 
     private final RunningCluster stage;
     private final Operator operator;
+    private final HotTargets hotTargets;
     private final ProgressLog progress;
     private final PartRole duty;
     private final List<EventState> cues;
@@ -48,6 +49,7 @@ final class EventRunner implements AutoCloseable {
         this.duty = duty;
         this.stage = stage;
         this.operator = operator;
+        hotTargets = new HotTargets(stage.history().session(), operator::heat, duty);
         this.progress = progress;
         this.cues = workload.events().stream().map(EventState::new).toList();
         this.seed = workload.seed();
@@ -106,6 +108,7 @@ final class EventRunner implements AutoCloseable {
         boolean aimAhead = state.event().trigger() instanceof Trigger.AtPhase;
         Optional<Fault> fault = Optional.empty();
         RoleAssignment aimedAt = null;
+        RoleAssignment.Hot hot = RoleAssignment.Hot.NONE;
         while (true) {
             long now = LabClock.now();
             TableHistory.View view = stage.history().view();
@@ -113,7 +116,11 @@ final class EventRunner implements AutoCloseable {
             Optional<Split> newest = order.flatMap(asked -> asked.in(view));
             Triggers.Verdict verdict = duty.verdictOn(state.event(), newest, now >= dueAt);
             boolean fire = verdict == Triggers.Verdict.FIRE;
-            RoleAssignment assignment = RoleAssignment.of(view.table(), newest);
+            // Finding the hot targets takes too long for a phase, which strikes those of the moment before it.
+            if (fire ? fault.isEmpty() : aimAhead) {
+                hot = hotTargets.find(action, view.table(), keyOf(state), draw);
+            }
+            RoleAssignment assignment = RoleAssignment.of(view.table(), newest, hot);
             boolean aimed = fire && fault.isPresent() && assignment.equals(aimedAt);
             if (action.isFault() && (fire || aimAhead) && !aimed) {
                 fault = stage.faults().aim(action, assignment, draw);
@@ -164,7 +171,7 @@ final class EventRunner implements AutoCloseable {
             Operator.Order order = operator.draft(keyOf(state), state.firedAt());
             if (duty.operates()) {
                 inBackground(state, () -> {
-                    tell(state, operator.send(order, split, draw));
+                    tell(state, operator.send(order, split, draw, trafficEnd));
                     operator.awaitEnd(order, trafficEnd + OVERTIME);
                     order.in(stage.history().view())
                             .ifPresent(last -> say("split " + last.id() + " is " + last.phase()));
@@ -181,7 +188,7 @@ final class EventRunner implements AutoCloseable {
 
     /** The same in every part of a run, so that each can find the split in the table. */
     private String keyOf(EventState state) {
-        return "lab-%d-event-%d".formatted(clockStart, cues.indexOf(state));
+        return SplitSubject.KEY_PREFIX + "%d-event-%d".formatted(clockStart, cues.indexOf(state));
     }
 
     private void giveUp(EventState state, boolean triggered, Optional<Split> newest) {

@@ -70,6 +70,13 @@ final class EventState {
                 return new Happening(action.word(), withMargin(detail, -late, at.phase()), true, firedAt, endedAt);
             }
         }
+        if (firedAt != RunRecord.NEVER && action.isFault() && event.trigger() instanceof Trigger.AtProgress at) {
+            long late = firedAt - Triggers.leftAt(Phase.CUTOVER, split, history);
+            if (at.share() < 1 && late > 0) {
+                String how = detail + MARGIN + "%.0f ms after the split had ended".formatted(late / 1e3);
+                return new Happening(action.word(), how, true, firedAt, endedAt);
+            }
+        }
         return new Happening(action.word(), detail, action.isFault(), firedAt, endedAt);
     }
 

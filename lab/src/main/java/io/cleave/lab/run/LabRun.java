@@ -3,6 +3,7 @@ package io.cleave.lab.run;
 import io.cleave.core.table.Table;
 import io.cleave.lab.check.Checker;
 import io.cleave.lab.cluster.CoreAssignment;
+import io.cleave.lab.fault.Starvation;
 import io.cleave.lab.history.LabClock;
 import io.cleave.lab.history.RunRecord;
 import io.cleave.lab.os.Folders;
@@ -77,11 +78,13 @@ public final class LabRun {
                         traffic.duration().toSeconds()));
         CoreAssignment cores =
                 new CoreAssignment(stage.cluster(), workload.cluster().coresPerNode());
+        operator.watch(load.heat());
         operator.applyPolicy(workload.cluster());
         long clockStart = LabClock.now() + LabClock.micros(traffic.warmup()) + 200 * LabClock.MILLISECOND;
         long trafficEnd = clockStart + LabClock.micros(traffic.duration());
         ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(Threads.named("progress"));
         try (Gauges gauges = new Gauges(stage.cluster(), progress, clockStart, trafficEnd, PartRole.ALONE);
+                Starvation unused = stage.faults().stealCores(workload, clockStart);
                 EventRunner runner = new EventRunner(workload, stage, operator, progress, clockStart, PartRole.ALONE)) {
             ticker.scheduleWithFixedDelay(() -> showProgress(operator), 0, 100, TimeUnit.MILLISECONDS);
             load.start(clockStart);

@@ -6,6 +6,7 @@ import io.cleave.lab.history.LabClock;
 import io.cleave.lab.history.RunRecord;
 import io.cleave.lab.history.RunRecord.SplitCommand;
 import io.cleave.lab.os.Threads;
+import io.cleave.lab.traffic.Heat;
 import io.cleave.lab.workload.Action;
 import io.cleave.lab.workload.Workload;
 import io.cleave.server.admin.api.AdminClient;
@@ -17,7 +18,6 @@ import io.cleave.server.admin.api.SplitView;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 
@@ -27,6 +27,9 @@ final class Operator {
      * Only the part that sent an order hears of its refusal. The others take it so when no intent comes for this long.
      */
     private static final long PRESUMED_REFUSED_AFTER = 10 * LabClock.SECOND;
+
+    /** How far the lab's view of the table may be behind the coordinator's. */
+    private static final long VIEW_LAG = 500 * LabClock.MILLISECOND;
 
     /** One request for a split. Its key finds the split in the table, even before the answer has come. */
     static final class Order {
@@ -54,6 +57,7 @@ final class Operator {
     private final TableHistory history;
     private final List<Partition> hotPartitions;
     private final List<Order> orders = new CopyOnWriteArrayList<>();
+    private volatile Heat heat = Heat.NONE;
 
     Operator(AdminClient admin, TableHistory history, List<Partition> hotPartitions) {
         this.admin = admin;
@@ -61,6 +65,15 @@ final class Operator {
         this.hotPartitions = hotPartitions;
         // Loads the classes now, so that the lab's own first steps don't count towards the time that a split takes.
         Json.write(SplitOrder.of("busiest", 2, 0));
+    }
+
+    /** From now on it knows where this load's traffic goes. */
+    void watch(Heat load) {
+        heat = load;
+    }
+
+    Heat heat() {
+        return heat;
     }
 
     void applyPolicy(Workload.Cluster cluster) {
@@ -76,39 +89,38 @@ final class Operator {
         return order;
     }
 
-    private String partitionFor(Action.Split split, long seed) {
-        List<Partition> partitions = history.view().table().partitions();
-        return switch (split.partition()) {
-            case "busiest" -> "busiest";
-            case "random" ->
-                Long.toString(partitions
-                        .get(new SplittableRandom(seed).nextInt(partitions.size()))
-                        .id());
-            default -> {
-                Partition hot =
-                        hotPartitions.get(Integer.parseInt(split.partition().substring("hot".length())));
-                // A move has given it another id, if any partition still has its range.
-                yield Long.toString(partitions.stream()
-                        .filter(each -> each.range().equals(hot.range()))
-                        .findFirst()
-                        .orElse(hot)
-                        .id());
+    /**
+     * Says what the answer was, after waiting out the changes that Cleave has begun by itself. Throws {@link AdminException} if
+     * there was none.
+     */
+    String send(Order order, Action.Split what, long seed, long deadline) throws InterruptedException {
+        order.sent = true;
+        while (true) {
+            TableHistory.View view = history.view();
+            SplitSubject subject = SplitSubject.of(what, hotPartitions, view.table(), heat, seed);
+            boolean mayWait = LabClock.now() < deadline;
+            if (!mayWait || !subject.mustWait(view.table())) {
+                try {
+                    SplitView split = admin.startSplit(subject.order().withKey(order.key));
+                    String pace = subject.piece() && what.topicsPerSecond() > 0
+                            ? ", at %d topics a second"
+                                    .formatted(subject.order().topicsPerSecond())
+                            : "";
+                    return "partition %d, as split %d%s".formatted(split.parent(), split.id(), pace);
+                } catch (AdminException e) {
+                    if (!mayWait || !e.isFinal() || !wasOvertaken(subject)) {
+                        order.refused = e.isFinal();
+                        return refusal(e);
+                    }
+                }
             }
-        };
+            history.await(next -> next != view, LabClock.now() + LabClock.SECOND);
+        }
     }
 
-    /** Says what the answer was. Throws {@link AdminException} if there was none. */
-    String send(Order order, Action.Split what, long seed) {
-        order.sent = true;
-        SplitOrder body = SplitOrder.of(partitionFor(what, seed), what.ways(), what.topicsPerSecond())
-                .withKey(order.key);
-        try {
-            SplitView split = admin.startSplit(body);
-            return "partition %d, as split %d".formatted(split.parent(), split.id());
-        } catch (AdminException e) {
-            order.refused = e.isFinal();
-            return refusal(e);
-        }
+    private boolean wasOvertaken(SplitSubject subject) throws InterruptedException {
+        Predicate<TableHistory.View> overtaken = view -> subject.wasOvertaken(view.table());
+        return overtaken.test(history.await(overtaken, LabClock.now() + VIEW_LAG));
     }
 
     /** Says what the answer was. Throws {@link AdminException} if there was none. */

@@ -9,6 +9,8 @@ import io.cleave.lab.cluster.CoreAssignment;
 import io.cleave.lab.cluster.Fleet;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.lab.cluster.ServerProcess;
+import io.cleave.lab.fault.Faults;
+import io.cleave.lab.fault.Starvation;
 import io.cleave.lab.history.LabClock;
 import io.cleave.lab.history.RunRecord;
 import io.cleave.lab.history.RunRecord.SeenCommit;
@@ -98,8 +100,9 @@ public final class PartRun {
             Files.deleteIfExists(terms.result());
         }
         PartFiles.write(diaryFile(), earlier);
-        try (RunningCluster stage = RunningCluster.of(
-                LocalCluster.startPart(terms.folder().resolve("cluster"), terms.spec(), terms.fleet(), fresh))) {
+        Path folder = terms.folder().resolve("cluster");
+        try (RunningCluster stage = RunningCluster.of(LocalCluster.startPart(
+                folder, terms.spec(), terms.fleet(), fresh, Faults.jvmOptions(workload.events(), folder)))) {
             List<ServerProcess> own = stage.cluster().processes().stream()
                     .filter(ServerProcess::isHere)
                     .toList();
@@ -129,10 +132,11 @@ public final class PartRun {
         }
         try (Watchers unused = new Watchers(duty.operates() ? terms.watchers() : 0, stage, progress);
                 Gauges gauges = new Gauges(stage.cluster(), progress, clockStart, trafficEnd, duty);
+                Starvation unusedStarvation = stage.faults().stealCores(workload, clockStart);
                 EventRunner runner = new EventRunner(workload, stage, operator, progress, clockStart, duty)) {
             runner.resume(earlier.events());
             helpers.scheduleWithFixedDelay(() -> keepDiary(stage, runner, operator, gauges), 1, 1, TimeUnit.SECONDS);
-            Future<Optional<Load>> sending = helpers.submit(() -> sendLoad(stage));
+            Future<Optional<Load>> sending = helpers.submit(() -> sendLoad(stage, operator));
             failEarly(sending, clockStart - LabRun.DISK_COPY_LEAD);
             if (LabClock.now() < clockStart) {
                 stage.faults().saveDisks(workload.events());
@@ -173,7 +177,7 @@ public final class PartRun {
     }
 
     /** Returns when the traffic is over and answered; empty at once on a machine that carries none. */
-    private Optional<Load> sendLoad(RunningCluster stage) throws InterruptedException {
+    private Optional<Load> sendLoad(RunningCluster stage, Operator operator) throws InterruptedException {
         Fleet fleet = terms.fleet();
         if (fleet.loadIndex() < 0) {
             return Optional.empty();
@@ -182,6 +186,7 @@ public final class PartRun {
         Load own = Load.connect(
                 workload, share, awaitDealt(stage), stage.cluster().endpointsFor(workload.traffic()), historyFolder());
         load = own;
+        operator.watch(own.heat());
         try {
             send(own, stage);
         } finally {

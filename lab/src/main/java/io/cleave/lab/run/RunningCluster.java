@@ -35,11 +35,12 @@ public final class RunningCluster implements AutoCloseable {
 
     /** Returns once the cluster serves. */
     public static RunningCluster start(Workload workload, ClusterSpec spec, Path folder) throws IOException {
+        List<String> options = Faults.jvmOptions(workload.events(), folder);
         if (!needsSandbox(workload)) {
-            return new RunningCluster(LocalCluster.start(folder, spec), null);
+            return new RunningCluster(LocalCluster.start(folder, spec, new LoopbackHosts(), options), null);
         }
         VirtualNetwork network = new VirtualNetwork(workload.seed());
-        RunningCluster started = new RunningCluster(LocalCluster.start(folder, spec, network), network);
+        RunningCluster started = new RunningCluster(LocalCluster.start(folder, spec, network, options), network);
         if (!workload.cluster().zoneDelay().isZero()) {
             started.faults.delayBetweenZones(workload.cluster().zoneDelay());
         }

@@ -52,6 +52,10 @@ final class TableHistory implements AutoCloseable {
         }
     }
 
+    StoreSession session() {
+        return session;
+    }
+
     synchronized View view() {
         return view;
     }

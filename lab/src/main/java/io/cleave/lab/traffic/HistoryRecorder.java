@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Turns what clients are told into entries of the history. It judges nothing. Any thread may use it. */
 final class HistoryRecorder {
@@ -23,10 +24,13 @@ final class HistoryRecorder {
     private final TopicPlan plan;
     private final Payloads payloads;
     private final SocketShortage shortage;
+    private final RecentTraffic recent;
     private final AtomicInteger clients;
     private volatile boolean liveReadersStopped;
 
-    HistoryRecorder(HistoryWriter history, TopicPlan plan, Payloads payloads, SocketShortage shortage) {
+    HistoryRecorder(
+            HistoryWriter history, TopicPlan plan, Payloads payloads, SocketShortage shortage, RecentTraffic recent) {
+        this.recent = recent;
         this.shortage = shortage;
         this.history = history;
         this.plan = plan;
@@ -102,6 +106,7 @@ final class HistoryRecorder {
 
     private class Listener implements ClientListener {
         private final int client = clients.getAndIncrement();
+        private final AtomicReference<Attempt> lastRelayed = recent.newClient();
 
         @Override
         public void attemptEnded(String topic, byte[] value, Attempt attempt, long offset) {
@@ -110,6 +115,9 @@ final class HistoryRecorder {
                 case REFUSED -> Fate.NOT_STORED;
                 case UNKNOWN -> Fate.UNKNOWN;
             };
+            if (attempt.relay() != Attempt.DIRECT) {
+                lastRelayed.lazySet(attempt);
+            }
             long sentAt = LabClock.fromNanoTime(attempt.sentAtNanos());
             history.add(new Entry.Attempted(
                     payloads.topicOf(value), payloads.numberOf(value), attempt.node(), fate, sentAt, LabClock.now()));

@@ -22,6 +22,7 @@ final class Lane {
     private final TopicPlan plan;
     private final Payloads payloads;
     private final Writers writers;
+    private final RecentTraffic.Appends recent;
     private final int lane;
     private final int lanes;
     private final long firstNumber;
@@ -33,11 +34,19 @@ final class Lane {
     private volatile int latestTopic = -1;
     private volatile boolean abandoned;
 
-    Lane(Workload workload, TopicPlan plan, Writers writers, int lane, int lanes, int life) {
+    Lane(
+            Workload workload,
+            TopicPlan plan,
+            Writers writers,
+            RecentTraffic.Appends recent,
+            int lane,
+            int lanes,
+            int life) {
         this.traffic = workload.traffic();
         this.plan = plan;
         this.payloads = new Payloads(workload.seed());
         this.writers = writers;
+        this.recent = recent;
         this.lane = lane;
         this.lanes = lanes;
         firstNumber = life * Entry.NUMBERS_PER_LIFE;
@@ -101,6 +110,7 @@ final class Lane {
         long number = firstNumber + sentTo[topic / lanes]++;
         int size = drawSize(plan.sizesOf(topic).isEmpty() ? traffic.sizes() : plan.sizesOf(topic));
         int writer = (topic / lanes + lane + random.nextInt(traffic.writersPerTopic())) % writers.count();
+        recent.note(topic, size, dueAt);
         overflow.send(topic, new DueAppend(writer, topic, number, size, dueAt));
     }
 

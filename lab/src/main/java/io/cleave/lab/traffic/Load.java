@@ -33,6 +33,7 @@ public final class Load implements AutoCloseable {
     private final int compactedTopics;
     private final HistoryWriter history;
     private final HistoryRecorder recorder;
+    private final RecentTraffic recent;
     private final Writers writers;
     private final Readers readers;
     private final Transactions transactions;
@@ -51,7 +52,8 @@ public final class Load implements AutoCloseable {
         compactedTopics = workload.topics().compacted();
         history = new HistoryWriter(folder, expectedAppends(traffic, plan) / share.count());
         plan.own(0, plan.total()).mapToObj(plan::entryOf).forEach(history::add);
-        recorder = new HistoryRecorder(history, plan, new Payloads(workload.seed()), shortage);
+        recent = new RecentTraffic(plan);
+        recorder = new HistoryRecorder(history, plan, new Payloads(workload.seed()), shortage, recent);
         carrier = CarrierTopic.nameIn(workload);
         writers = new Writers(traffic, compactedTopics, share, endpoints, history, recorder, carrier);
         readers = new Readers(workload, plan, endpoints, history, recorder);
@@ -65,6 +67,7 @@ public final class Load implements AutoCloseable {
                         workload,
                         plan,
                         writers,
+                        recent.newLane(),
                         share.index() + i * share.count(),
                         here * share.count(),
                         history.life()))
@@ -149,6 +152,10 @@ public final class Load implements AutoCloseable {
             readers.drain();
         }
         readers.close();
+    }
+
+    public Heat heat() {
+        return recent;
     }
 
     /** Reads every topic back. Call it when all faults are over. */

@@ -1,6 +1,7 @@
 package io.cleave.lab.workload;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -16,23 +17,44 @@ public sealed interface Action {
 
     record AddNode() implements Action {}
 
-    record Pause(Target target, Duration length) implements Action {}
+    /** A fault that has a target. */
+    sealed interface Aimed extends Action {
+        Target target();
+
+        @Override
+        default List<Target> targets() {
+            return List.of(target());
+        }
+    }
+
+    record Pause(Target target, Duration length) implements Aimed {}
+
+    /** @param share of the time, for which the target's processes run */
+    record Starve(Target target, Duration length, double share) implements Aimed {}
+
+    /** @param delay of each sync */
+    record SlowDisk(Target target, Duration length, Duration delay) implements Aimed {}
 
     /**
      * @param length null is for good
      * @param silent whether its machines stop answering too, as in a power loss
      */
-    record Kill(Target target, @Nullable Duration length, Disk disk, boolean silent) implements Action {}
+    record Kill(Target target, @Nullable Duration length, Disk disk, boolean silent) implements Aimed {}
 
     /** Like a kill, but the processes come back with each other's addresses. */
-    record Readdress(Target target, Duration length) implements Action {}
+    record Readdress(Target target, Duration length) implements Aimed {}
 
-    record Cut(Target target, Target from, Duration length, boolean oneWay) implements Action {}
+    record Cut(Target target, Target from, Duration length, boolean oneWay) implements Action {
+        @Override
+        public List<Target> targets() {
+            return List.of(target, from);
+        }
+    }
 
-    record Slow(Target target, Duration length, Duration delay, double loss) implements Action {}
+    record Slow(Target target, Duration length, Duration delay, double loss) implements Aimed {}
 
     /** Each process of the target gets a link of this many Mbit/s each way. */
-    record Throttle(Target target, Duration length, int mbitPerSecond) implements Action {}
+    record Throttle(Target target, Duration length, int mbitPerSecond) implements Aimed {}
 
     /** @param cutFromStore the share of the nodes that can't reach the store for {@code cutFor} after they start */
     record RestartAll(Duration length, double cutFromStore, Duration cutFor) implements Action {}
@@ -45,6 +67,10 @@ public sealed interface Action {
         KEPT,
         EMPTY,
         OLD
+    }
+
+    default List<Target> targets() {
+        return List.of();
     }
 
     /** Its {@code do} in the file. */

@@ -44,6 +44,9 @@ final class EventParser {
             case "abort" -> new Action.Abort();
             case "add_node" -> new Action.AddNode();
             case "pause" -> new Action.Pause(target(in), in.duration("for"));
+            case "starve" -> starve(in);
+            case "slow_disk" ->
+                new Action.SlowDisk(mortal(in), in.duration("for"), in.duration("delay", Duration.ofMillis(100)));
             case "kill" ->
                 new Action.Kill(
                         mortal(in),
@@ -66,8 +69,17 @@ final class EventParser {
             default ->
                 throw in.wrong(
                         "do",
-                        "one of split, abort, pause, kill, readdress, cut, slow, throttle, add_node, restart_all, rolling_restart");
+                        "one of split, abort, pause, starve, slow_disk, kill, readdress, cut, slow, throttle, add_node, restart_all, rolling_restart");
         };
+    }
+
+    private static Action starve(Section in) {
+        double share = in.share("share", 0.5);
+        in.check(
+                share > 0,
+                "share",
+                "above 0, since it is the share of the time for which the target runs; pause stops it");
+        return new Action.Starve(mortal(in), in.duration("for"), share);
     }
 
     private static Action restartAll(Section in) {

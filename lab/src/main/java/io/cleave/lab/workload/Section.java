@@ -84,7 +84,12 @@ final class Section {
     }
 
     double share(String key) {
-        check(value(key).isNumber() && number(key) <= 1, key, "a share from 0 to 1");
+        check(
+                value(key).isNumber()
+                        && value(key).asDouble() >= 0
+                        && value(key).asDouble() <= 1,
+                key,
+                "a share from 0 to 1");
         return number(key);
     }
 

@@ -8,6 +8,10 @@ public enum Target {
     SOURCE,
     SOURCE_MACHINE,
     DESTINATION,
+    HOT_OWNER,
+    HOT_MACHINE,
+    HOT_COPY,
+    HOT_RELAY,
     STORE,
     STORE_LEADER,
     STORE_FOLLOWER,
@@ -20,6 +24,11 @@ public enum Target {
     BOOKIE,
     CLIENTS,
     ALL;
+
+    /** Whether it depends on which partition is the busiest. */
+    public boolean isHot() {
+        return name().startsWith("HOT_");
+    }
 
     @Override
     public String toString() {

@@ -41,7 +41,8 @@ public record Workload(
             Duration lease,
             Duration gossipDelay,
             int coresPerNode,
-            int autoSplitAbove) {
+            int autoSplitAbove,
+            StolenCores stolenCores) {
         /** For coordinators or store members: every node is one, and none has a process of its own. */
         public static final int ALL = 0;
     }
@@ -134,12 +135,12 @@ public record Workload(
 
     /** Throws {@link WorkloadException}, which names the key that is wrong. */
     public static Workload parse(String yaml) {
-        return WorkloadParser.parse(yaml);
+        return WorkloadParser.parse(yaml, Path.of(""));
     }
 
     public static Workload read(Path file) {
         try {
-            return parse(TextFile.read(file));
+            return WorkloadParser.parse(TextFile.read(file), file);
         } catch (IOException e) {
             throw new WorkloadException("can't read " + file + ": " + e);
         }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import io.cleave.core.ring.TopicNames;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,21 +19,22 @@ import java.util.stream.IntStream;
 final class WorkloadParser {
     private WorkloadParser() {}
 
-    static Workload parse(String yaml) {
+    /** @param file paths are relative to it */
+    static Workload parse(String yaml, Path file) {
         YAMLMapper mapper = YAMLMapper.builder()
                 .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                 .build();
         try {
-            return Section.read("", mapper.readTree(yaml), WorkloadParser::workload);
+            return Section.read("", mapper.readTree(yaml), in -> workload(in, file));
         } catch (JsonProcessingException e) {
             throw new WorkloadException("the workload isn't valid YAML: " + e.getOriginalMessage());
         }
     }
 
-    private static Workload workload(Section in) {
+    private static Workload workload(Section in, Path file) {
         String name = in.text("name", "unnamed");
         long seed = in.whole("seed", 1);
-        Workload.Cluster cluster = in.section("cluster", WorkloadParser::cluster);
+        Workload.Cluster cluster = in.section("cluster", section -> cluster(section, file));
         Workload.Topics topics = in.section("topics", section -> topics(section, cluster));
         return new Workload(
                 name,
@@ -45,7 +47,7 @@ final class WorkloadParser {
                 in.section("expect_at_least", WorkloadParser::limits));
     }
 
-    private static Workload.Cluster cluster(Section in) {
+    private static Workload.Cluster cluster(Section in, Path file) {
         int nodes = in.count("nodes", 3, 9);
         boolean allAreMembers = in.text("store_members", "").equals("all");
         in.check(!allAreMembers || nodes == 3 || nodes == 5, "nodes", "3 or 5, since all are store members");
@@ -65,7 +67,10 @@ final class WorkloadParser {
                 in.duration("lease", Duration.ofSeconds(5)),
                 in.duration("gossip_delay", Duration.ZERO),
                 in.count("cores_per_node", 0, 0),
-                in.count("auto_split_above", 0, 0));
+                in.count("auto_split_above", 0, 0),
+                in.has("stolen_cores")
+                        ? StolenCores.read(file.resolveSibling(in.text("stolen_cores")))
+                        : StolenCores.NONE);
     }
 
     private static Workload.Topics topics(Section in, Workload.Cluster cluster) {

@@ -30,6 +30,8 @@ class PartsIT {
             events:
               - {at: 1s, do: split, partition: hot0, topics_per_s: 50}
               - {at_progress: 0.2, do: pause, target: destination, for: 200ms}
+              - {after: 1s, do: starve, target: hot_machine, for: 1s, share: 0.8}
+              - {after: 100ms, do: slow_disk, target: hot_copy, for: 1s, delay: 20ms}
             expect_at_least: {splits_done: 1, read_back: 5600}
             """;
 

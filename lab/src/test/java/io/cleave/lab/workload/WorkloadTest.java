@@ -53,6 +53,13 @@ class WorkloadTest {
             events: [{att: 1s, do: abort}]                        | its keys are att, do
             events: [{at: 1s, do: split, partition: hot0}]        | events[0].partition can't be "hot0"
             events: [{at: 1s, do: pause, target: moon, for: 1s}]  | events[0].target can't be "moon"
+            events: [{at: 1s, do: starve, target: node, for: 1s, share: 0}]     | events[0].share can't be 0: it must be above 0
+            events: [{at: 1s, do: starve, target: node, for: 1s, share: 50%}]   | a share from 0 to 1
+            events: [{at: 1s, do: starve, target: node, for: 1s, share: -0.5}]  | a share from 0 to 1
+            events: [{at: 1s, do: starve, target: clients, for: 1s}]            | it must be a server
+            events: [{at: 1s, do: slow_disk, target: hot_copy}]                 | events[0].for is needed
+            events: [{at: 1s, do: slow_disk, target: node, for: 1s, delay: 5}]  | events[0].delay can't be 5
+            cluster: {stolen_cores: absent.csv}                                 | there is no absent.csv
             """)
     void namesTheKeyThatIsWrong(String yaml, String complaint) {
         assertThatThrownBy(() -> Workload.parse(yaml)).hasMessageContaining(complaint);

@@ -83,6 +83,6 @@ record InFlightRequest(
     }
 
     Attempt attempt(Attempt.Result result) {
-        return new Attempt(node, ringVersion, sentAtNanos, result);
+        return new Attempt(node, via == null ? Attempt.DIRECT : via.node(), ringVersion, sentAtNanos, result);
     }
 }
