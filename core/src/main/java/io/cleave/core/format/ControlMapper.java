@@ -272,11 +272,12 @@ final class ControlMapper {
     private static ControlProto.Leaving toProto(Control.Leaving leaving) {
         return ControlProto.Leaving.newBuilder()
                 .setFrom(TableMapper.toProto(leaving.from()))
+                .setHasClients(leaving.hasClients())
                 .build();
     }
 
     private static Control.Leaving fromProto(ControlProto.Leaving proto) {
-        return new Control.Leaving(TableMapper.fromProto(proto.getFrom()));
+        return new Control.Leaving(TableMapper.fromProto(proto.getFrom()), proto.getHasClients());
     }
 
     private static ControlProto.Join toProto(Control.Join join) {

@@ -1,6 +1,5 @@
 package io.cleave.core.format;
 
-import io.cleave.core.protocol.Passed;
 import static io.cleave.core.format.Format.map;
 
 import com.google.protobuf.ByteString;
@@ -13,6 +12,7 @@ import io.cleave.core.protocol.Fed;
 import io.cleave.core.protocol.Gossip;
 import io.cleave.core.protocol.Handover;
 import io.cleave.core.protocol.Message;
+import io.cleave.core.protocol.Passed;
 import io.cleave.core.protocol.Quotas;
 import io.cleave.core.protocol.Records;
 import io.cleave.core.protocol.Relayed;

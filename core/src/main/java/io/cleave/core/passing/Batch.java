@@ -1,9 +1,9 @@
 package io.cleave.core.passing;
 
 import io.cleave.core.table.RecentMoves.Move;
-import org.jspecify.annotations.Nullable;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
+import org.jspecify.annotations.Nullable;
 
 /** One batch of a request. They sort as their client sent them. */
 final class Batch implements Comparable<Batch> {
@@ -34,7 +34,8 @@ final class Batch implements Comparable<Batch> {
         if (!cameTo.hasBeenMine() || cameTo.isExpected()) {
             Place present = now.of(append().hash());
             Move arrival = present.arrival();
-            boolean wasEarly = arrival != null && arrival.atNanos() - request.arrivedAtNanos < Emptyings.GRACE.toNanos();
+            boolean wasEarly =
+                    arrival != null && arrival.atNanos() - request.arrivedAtNanos < Emptyings.GRACE.toNanos();
             cameTo = wasEarly || !cameTo.hasBeenMine() ? present : cameTo;
         }
         return cameTo;

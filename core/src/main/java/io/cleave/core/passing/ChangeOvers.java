@@ -78,7 +78,9 @@ final class ChangeOvers {
         Place place = batch.cameTo(places);
         return batch.isPlain()
                 ? !isDone(place, batch.append().hash())
-                : batch.followsAGap && !batch.hasAwaitedFormers && !place.formers().isEmpty();
+                : batch.followsAGap
+                        && !batch.hasAwaitedFormers
+                        && !place.formers().isEmpty();
     }
 
     /** The client has begun to send these partitions' batches by way of another node, and so will change over again. */
@@ -101,9 +103,7 @@ final class ChangeOvers {
                 question.mayKnowClient = true;
             } else {
                 question.unanswered.put(
-                        former,
-                        new Passed.AskEmptied(
-                                lane, id, client, question.arrival.epoch(), isPlain, held));
+                        former, new Passed.AskEmptied(lane, id, client, question.arrival.epoch(), isPlain, held));
             }
         }
         question.unanswered.forEach(node::send);

@@ -208,7 +208,8 @@ public final class Lane {
             }
             Incarnation owner = place.partition().owner();
             if (changeOvers.mustHold(line.oldest(), places)) {
-                toHold.computeIfAbsent(line.oldest().cameTo(places), first -> new ArrayList<>()).add(line);
+                toHold.computeIfAbsent(line.oldest().cameTo(places), first -> new ArrayList<>())
+                        .add(line);
             } else if (!trips.containsKey(owner)) {
                 load(leaving.computeIfAbsent(owner, first -> new Trip(owner, ++sequence, now)), line, places);
             }
@@ -232,11 +233,13 @@ public final class Lane {
             return false;
         }
         Batch oldest = line.waiting.element();
-        boolean hasOwner = place.hasBeenMine() && places.table.isLive(place.partition().owner());
+        boolean hasOwner =
+                place.hasBeenMine() && places.table.isLive(place.partition().owner());
         if (!hasOwner && line.stuckSinceNanos.isEmpty()) {
             line.stuckSinceNanos = OptionalLong.of(nowNanos);
         }
-        if (nowNanos - line.stuckSinceNanos.orElse(nowNanos) > (oldest.isPlain() ? PLAIN_PATIENCE : PATIENCE).toNanos()) {
+        if (nowNanos - line.stuckSinceNanos.orElse(nowNanos)
+                > (oldest.isPlain() ? PLAIN_PATIENCE : PATIENCE).toNanos()) {
             giveUp(line, place);
             return false;
         }
@@ -254,7 +257,8 @@ public final class Lane {
         if (!place.isExpected() || place.departure() == null || !batch.isPlain()) {
             return false;
         }
-        Long last = travelledAtNanos.get(new Leg(place.departure(), place.partition().owner()));
+        Long last = travelledAtNanos.get(
+                new Leg(place.departure(), place.partition().owner()));
         long grace = Emptyings.GRACE.toNanos();
         return (last == null || nowNanos - last > grace) && nowNanos - batch.request.arrivedAtNanos < grace;
     }
@@ -406,19 +410,22 @@ public final class Lane {
     }
 
     private boolean hasFinishedUpTo(Passed.AskEmptied question, long lastRequest) {
-        boolean mayBeRefusedYet = isStraightFromBefore(question.epoch()) && straight.iterator().next().number <= lastRequest;
+        boolean mayBeRefusedYet =
+                isStraightFromBefore(question.epoch()) && straight.iterator().next().number <= lastRequest;
         return !mayBeRefusedYet
                 && (lines.isEmpty()
                         || question.hashes().stream()
                                 .map(lines::get)
                                 .filter(Objects::nonNull)
                                 .map(Line::oldest)
-                                .noneMatch(batch -> batch.request.number <= lastRequest && cameBefore(batch, question.epoch())));
+                                .noneMatch(batch ->
+                                        batch.request.number <= lastRequest && cameBefore(batch, question.epoch())));
     }
 
     /** Nobody waits for a later tenure's batches, so two nodes never wait for each other. */
     private boolean cameBefore(Batch batch, long epoch) {
         Place place = batch.cameTo(node.places());
-        return place.hasBeenMine() && (place.arrival() == null || place.arrival().epoch() < epoch);
+        return place.hasBeenMine()
+                && (place.arrival() == null || place.arrival().epoch() < epoch);
     }
 }

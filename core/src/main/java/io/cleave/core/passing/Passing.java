@@ -139,7 +139,8 @@ public final class Passing {
 
     synchronized void ended(Lane lane) {
         if (lanes.remove(lane.id) != null) {
-            lanesByClient.computeIfPresent(lane.client, (client, own) -> own.remove(lane) && own.isEmpty() ? null : own);
+            lanesByClient.computeIfPresent(
+                    lane.client, (client, own) -> own.remove(lane) && own.isEmpty() ? null : own);
         }
     }
 

@@ -1,12 +1,12 @@
 package io.cleave.core.passing;
 
-import io.cleave.core.table.Child;
-import io.cleave.core.table.Phase;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.table.Child;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Partition;
+import io.cleave.core.table.Phase;
 import io.cleave.core.table.RecentMoves.Move;
 import io.cleave.core.table.Table;
 import java.util.ArrayList;

@@ -23,7 +23,13 @@ final class Request {
     private @Nullable List<@Nullable Appended> results;
     private int missing;
 
-    Request(long number, Places places, long nowNanos, List<Append> appends, Lane.Producer producer, Consumer<List<Appended>> answer) {
+    Request(
+            long number,
+            Places places,
+            long nowNanos,
+            List<Append> appends,
+            Lane.Producer producer,
+            Consumer<List<Appended>> answer) {
         this.number = number;
         this.places = places;
         arrivedAtNanos = nowNanos;

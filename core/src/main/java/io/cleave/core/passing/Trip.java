@@ -1,12 +1,12 @@
 package io.cleave.core.passing;
 
-import java.util.function.Predicate;
 import io.cleave.core.protocol.Passed;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.topic.Append;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The batches that a lane gives one owner at once, which may be its own node. */

@@ -136,8 +136,16 @@ public sealed interface Control extends Message {
         public static final Follow NOBODY = new Follow(Incarnation.NONE, List.of());
     }
 
-    /** Sent with each heartbeat by a node that is being stopped, and wants its partitions handed over first. */
-    record Leaving(Incarnation from) implements Control {}
+    /**
+     * Sent with each heartbeat by a node that is being stopped, and wants its partitions handed over first.
+     *
+     * @param hasClients whether it still passes appends on, and so is not to be evicted yet
+     */
+    record Leaving(Incarnation from, boolean hasClients) implements Control {
+        public Leaving(Incarnation from) {
+            this(from, false);
+        }
+    }
 
     /** Sent with each heartbeat by a node that joined before the table could hold its zone, once it can. */
     record InZone(Incarnation from, String zone) implements Control {}

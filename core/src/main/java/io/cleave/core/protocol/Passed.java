@@ -37,8 +37,7 @@ public sealed interface Passed extends Message {
      * @param epoch from when the asker was their owner. Batches that came in a later tenure of the receiver aren't waited for.
      * @param isPlain whether the batches have no sequence numbers, so that nothing would mend their order
      */
-    record AskEmptied(
-            long lane, long id, long client, long epoch, boolean isPlain, List<Long> hashes)
+    record AskEmptied(long lane, long id, long client, long epoch, boolean isPlain, List<Long> hashes)
             implements Passed {}
 
     /** @param knowsClient false if the client has no connection to that node */

@@ -6,6 +6,7 @@ import io.cleave.core.protocol.Control;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Child;
 import io.cleave.core.table.FormatLevel;
+import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
@@ -68,6 +69,21 @@ class RefillTest {
 
         stage.nodes.add(new ScriptedCluster.Actor(4));
         stage.runUntil(() -> stage.ownedBy(4).size() == 4);
+    }
+
+    @Test
+    void aStoppingNodeIsNotEvictedWhileItPassesAppendsOn() {
+        ScriptedCluster stage = cluster(4, 8);
+        stage.run(500);
+        Incarnation leaver = stage.member(2).incarnation();
+
+        stage.receive(new Control.Leaving(leaver, true));
+        stage.run(20_000);
+        assertThat(stage.ownedBy(2)).isEmpty();
+        assertThat(stage.table.isLive(leaver)).isTrue();
+
+        stage.receive(new Control.Leaving(leaver, false));
+        stage.runUntil(() -> !stage.table.isLive(leaver));
     }
 
     private static long msToFillANewNode(int busyPercent) {

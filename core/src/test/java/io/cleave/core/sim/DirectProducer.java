@@ -1,13 +1,10 @@
 package io.cleave.core.sim;
 
-import io.cleave.core.ring.Route;
-import java.util.stream.LongStream;
-import java.util.HashSet;
-import java.util.Set;
 import static io.cleave.core.sim.World.MS;
 
 import io.cleave.core.passing.ClientConnection;
 import io.cleave.core.passing.Lane;
+import io.cleave.core.ring.Route;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.Append;
@@ -16,10 +13,13 @@ import io.cleave.core.topic.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * A stock producer that is connected to the nodes directly. It sends each batch once, to the leader that it last heard of, without
@@ -189,8 +189,9 @@ final class DirectProducer {
         }
 
         void send(List<Batch> batches) {
-            int[] attempts =
-                    batches.stream().mapToInt(batch -> cluster.history.newAttempt()).toArray();
+            int[] attempts = batches.stream()
+                    .mapToInt(batch -> cluster.history.newAttempt())
+                    .toArray();
             List<Append> appends = IntStream.range(0, attempts.length)
                     .mapToObj(i -> batches.get(i).attempt(attempts[i]))
                     .toList();

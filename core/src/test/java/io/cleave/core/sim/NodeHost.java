@@ -1,16 +1,15 @@
 package io.cleave.core.sim;
 
-import java.util.SplittableRandom;
-import io.cleave.core.protocol.Passed;
-import io.cleave.core.passing.Passing;
 import io.cleave.core.group.ClientsChange;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.node.Node;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.node.state.NodeEnvironment;
+import io.cleave.core.passing.Passing;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.Gossip;
 import io.cleave.core.protocol.Message;
+import io.cleave.core.protocol.Passed;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.relay.Relaying;
 import io.cleave.core.ring.Address;
@@ -26,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
 /** Drives the shipped {@link Node}, as the server's node role does. */

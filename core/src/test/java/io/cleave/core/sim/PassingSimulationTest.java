@@ -27,7 +27,8 @@ class PassingSimulationTest {
                 100,
                 "mvn -Dquick -pl core test -Dtest=PassingSimulationTest",
                 (seed, trace) -> play(new World(seed, trace)));
-        assertThat(Seeds.isReplay() || (storedThroughOthers.get() > 10_000 && ordersChecked.get() > 500)).isTrue();
+        assertThat(Seeds.isReplay() || (storedThroughOthers.get() > 10_000 && ordersChecked.get() > 500))
+                .isTrue();
     }
 
     private void play(World world) {

@@ -1,14 +1,14 @@
 package io.cleave.core.sim;
 
-import io.cleave.core.topic.Append;
-import java.util.stream.LongStream;
-import java.util.List;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 
 import io.cleave.core.table.FormatLevel;
+import io.cleave.core.topic.Append;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**

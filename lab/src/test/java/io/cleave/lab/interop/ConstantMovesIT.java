@@ -46,6 +46,7 @@ class ConstantMovesIT {
     private static final int PARTITIONS = 8;
     private static final int RECORDS_AT_ONCE = 40;
     private static final int METADATA_AGE_MS = 700;
+    private static final int DEFAULT_METADATA_AGE_MS = 300_000;
     private static final String SOURCE = "source";
     private static final Duration TIMEOUT = Stock.TIMEOUT.multipliedBy(2);
 
@@ -65,8 +66,11 @@ class ConstantMovesIT {
         Needs.interop();
         var spec = ClusterSpec.ofNodes(NODES).withStoreMembers(1).withPartitions(NODES);
         stock = new Stock(LocalCluster.start(folder.resolve("cluster"), spec.with(Setting.NODE_TIMEOUT, "10m")));
-        stock.cluster().startGateway();
         admin = stock.admin();
+    }
+
+    private void startCopiers(Path folder) throws Exception {
+        stock.cluster().startGateway();
         create(SOURCE, PARTITIONS);
         for (Library library : Library.values()) {
             // By default a group without offsets skips whatever was written before it joined.
@@ -96,15 +100,16 @@ class ConstantMovesIT {
 
     @Test
     @Timeout(600)
-    void nothingIsLostRepeatedReorderedOrRebalanced() throws Exception {
+    void nothingIsLostRepeatedReorderedOrRebalanced(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)
+            throws Exception {
+        startCopiers(folder);
         write(SOURCE, () -> streamFromJava(SOURCE, Map.of(), 50));
-        startProducers();
+        startWideSenders();
+        startStreams(METADATA_AGE_MS);
         for (Copier copier : copiers) {
             await(copier.toString()).atMost(TIMEOUT).until(() -> !copier.read().isEmpty());
         }
-        for (String topic : sent.keySet()) {
-            await(topic).atMost(TIMEOUT).until(() -> !stored(topic, 0).isEmpty());
-        }
+        awaitFirstRecords();
         Map<String, Integer> generations = generations();
 
         List<String> names = stock.oneNameInEachRoutingPartition();
@@ -112,45 +117,80 @@ class ConstantMovesIT {
             long began = System.nanoTime();
             String name = names.get(move % names.size());
             stock.moveTo(name, (stock.ownerOf(name) + 1) % NODES);
-            Thread.sleep(Math.max(0, 1000 - Duration.ofNanos(System.nanoTime() - began).toMillis()));
+            Thread.sleep(Math.max(
+                    0, 1000 - Duration.ofNanos(System.nanoTime() - began).toMillis()));
         }
-        isMoving = false;
 
         SoftAssertions softly = new SoftAssertions();
-        for (var topic : sent.entrySet()) {
-            int count = topic.getValue().get();
-            Map<Integer, List<Integer>> stored = stored(topic.getKey(), count);
-            softly.assertThat(stored.values().stream().flatMap(List::stream).sorted())
-                    .as(topic.getKey())
-                    .isEqualTo(IntStream.range(0, count).boxed().toList());
-            stored.values().forEach(each -> softly.assertThat(each).as(topic.getKey()).isSorted());
-        }
+        stopAndCheckProducers(softly);
         int count = Objects.requireNonNull(sent.get(SOURCE)).get();
         Map<Integer, List<Integer>> source = stored(SOURCE, count);
         for (Copier copier : copiers) {
             List<Integer> copied = stored(copier.target(), count).get(0);
-            softly.assertThat(byPartition(copied, source)).as("copied by %s", copier).isEqualTo(source);
+            softly.assertThat(byPartition(copied, source))
+                    .as("copied by %s", copier)
+                    .isEqualTo(source);
             softly.assertThat(copier.read()).as("read by %s", copier).hasSize(count);
         }
         softly.assertThat(generations()).isEqualTo(generations);
         softly.assertAll();
     }
 
-    private void startProducers() throws Exception {
+    /** These producers wouldn't ask for their leaders by themselves before the node has gone. */
+    @Test
+    @Timeout(300)
+    void norWhenNodesAreStopped() throws Exception {
+        startStreams(DEFAULT_METADATA_AGE_MS);
+        awaitFirstRecords();
+
+        for (var node : stock.cluster().nodes().subList(0, 2)) {
+            node.stop();
+            node.start();
+            stock.cluster().awaitServing();
+        }
+
+        SoftAssertions softly = new SoftAssertions();
+        stopAndCheckProducers(softly);
+        softly.assertAll();
+    }
+
+    private void awaitFirstRecords() {
+        for (String topic : sent.keySet()) {
+            await(topic).atMost(TIMEOUT).until(() -> !stored(topic, 0).isEmpty());
+        }
+    }
+
+    private void stopAndCheckProducers(SoftAssertions softly) throws Exception {
+        isMoving = false;
+        for (var topic : sent.entrySet()) {
+            int count = topic.getValue().get();
+            Map<Integer, List<Integer>> stored = stored(topic.getKey(), count);
+            softly.assertThat(stored.values().stream().flatMap(List::stream).sorted())
+                    .as(topic.getKey())
+                    .isEqualTo(IntStream.range(0, count).boxed().toList());
+            stored.values()
+                    .forEach(each -> softly.assertThat(each).as(topic.getKey()).isSorted());
+        }
+    }
+
+    private void startWideSenders() throws Exception {
         for (var sender : Program.wideSenders(servers()).entrySet()) {
             String topic = sender.getKey() + "-wide";
             programs.add(sender.getValue());
             create(topic, PARTITIONS);
             write(topic, () -> sendWidely(sender.getValue(), topic));
         }
+    }
+
+    private void startStreams(int metadataAgeMs) throws Exception {
         // With acks=0 it stands in for kafka-go's default writer, which also takes its leaders from a timer.
         for (String acks : List.of("0", "1")) {
             String topic = "java-acks-" + acks;
             create(topic, PARTITIONS);
-            write(topic, () -> streamFromJava(topic, Map.of("acks", acks, "metadata.max.age.ms", METADATA_AGE_MS), 2));
+            write(topic, () -> streamFromJava(topic, Map.of("acks", acks, "metadata.max.age.ms", metadataAgeMs), 2));
         }
         Program librdkafka = Program.librdkafka(
-                servers(), "metadata.max.age.ms=900000,topic.metadata.refresh.interval.ms=" + METADATA_AGE_MS);
+                servers(), "metadata.max.age.ms=900000,topic.metadata.refresh.interval.ms=" + metadataAgeMs);
         programs.add(librdkafka);
         create("librdkafka", PARTITIONS);
         write("librdkafka", () -> streamFromLibrdkafka(librdkafka, "librdkafka"));

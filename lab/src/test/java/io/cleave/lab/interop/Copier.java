@@ -1,19 +1,19 @@
 package io.cleave.lab.interop;
 
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.message.HeartbeatResponseData;
-import org.apache.kafka.common.message.HeartbeatRequestData;
-import java.util.Objects;
-import org.apache.kafka.clients.admin.Admin;
+import io.cleave.lab.Needs;
 import io.cleave.lab.kafka.RawClient;
 import io.cleave.lab.kafka.Stock;
-import io.cleave.lab.Needs;
 import io.cleave.lab.os.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.protocol.Errors;
 
 /** A running program that reads a topic as a group's only member, and writes each record to another topic. */
 record Copier(Library library, Via via, String group, String target, Process process, Path output)

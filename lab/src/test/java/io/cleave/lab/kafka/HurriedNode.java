@@ -1,8 +1,5 @@
 package io.cleave.lab.kafka;
 
-import java.util.function.Consumer;
-import io.cleave.core.topic.Appended;
-import io.cleave.core.topic.Append;
 import io.cleave.core.Clock;
 import io.cleave.core.node.Node;
 import io.cleave.core.node.state.Broker;
@@ -23,6 +20,8 @@ import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Table;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.StoredBatch;
 import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.TopicInfo;
@@ -54,6 +53,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
@@ -145,7 +145,8 @@ final class HurriedNode implements Clock, ConnectionHandler, AutoCloseable {
         }
     }
 
-    private void append(KafkaRequest request, boolean isAwaited, List<Append> appends, Consumer<List<Appended>> answer) {
+    private void append(
+            KafkaRequest request, boolean isAwaited, List<Append> appends, Consumer<List<Appended>> answer) {
         node.append(Broker.NO_RING, appends, results -> request.onIoThread(() -> answer.accept(results)));
     }
 

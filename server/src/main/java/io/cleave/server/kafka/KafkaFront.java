@@ -1,21 +1,19 @@
 package io.cleave.server.kafka;
 
-import io.cleave.server.kafka.moves.StockLane;
-import java.security.SecureRandom;
-import io.cleave.core.table.Incarnation;
-import io.cleave.core.protocol.Passed;
-import io.cleave.core.passing.Passing;
 import io.cleave.common.SystemClock;
 import io.cleave.core.group.GroupBroker;
 import io.cleave.core.log.Logs;
 import io.cleave.core.node.state.Broker;
+import io.cleave.core.passing.Passing;
 import io.cleave.core.protocol.Directory;
+import io.cleave.core.protocol.Passed;
 import io.cleave.core.protocol.Quotas;
 import io.cleave.core.protocol.TurnedAway;
 import io.cleave.core.relay.Relaying;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.TopicStateResult;
@@ -47,7 +45,9 @@ import io.cleave.server.kafka.memory.AppendGate;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.kafka.memory.WideRequests;
+import io.cleave.server.kafka.moves.Farewell;
 import io.cleave.server.kafka.moves.NewLeaders;
+import io.cleave.server.kafka.moves.StockLane;
 import io.cleave.server.kafka.order.Sender;
 import io.cleave.server.kafka.order.Senders;
 import io.cleave.server.kafka.order.TopicTurns;
@@ -81,6 +81,7 @@ import io.netty.util.concurrent.DefaultEventExecutorGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.EventExecutorGroup;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -134,6 +135,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     private final HomeNodes homes;
     private final NewLeaders newLeaders;
     private final Passing passing;
+    private final Farewell farewell;
     private final KafkaPort port;
 
     public KafkaFront(
@@ -212,6 +214,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         context.peers().on(Directory.class, newLeaders::receive);
         context.tables().onChange(newLeaders::tableChanged);
         passing = new Passing(broker, context.peers(), tables, SystemClock.INSTANCE, new SecureRandom());
+        farewell = new Farewell(self.id(), tables, System::nanoTime);
         context.peers().on(Passed.class, passing::receive);
         context.tables().onChange(passing::tableChanged);
         port = new KafkaPort(
@@ -246,6 +249,11 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     /** Says which incarnation the node runs, or {@link Incarnation#NONE}. */
     public void runsAs(Incarnation incarnation) {
         passing.runsAs(incarnation);
+    }
+
+    /** For a node that has been told to stop. See {@link Farewell}. */
+    public boolean hasClientsToSendAway() {
+        return Passing.isOn(tables.get()) && farewell.isUnfinished();
     }
 
     public TurnedAway turnedAway() {
@@ -305,7 +313,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         private final Sender sender = senders.connected();
         private final TopicTurns turns = new TopicTurns();
         private final OwnerlessTopics ownerless = new OwnerlessTopics();
-        private final StockLane appends = new StockLane(passing);
+        private final StockLane appends = new StockLane(passing, farewell);
         private boolean justFetched;
         private Optional<Runnable> forgetProducer = Optional.empty();
 
@@ -333,7 +341,9 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                 if (forgetProducer.isEmpty() && request.client().mayOvertakeItsBatches()) {
                     forgetProducer = Optional.of(newLeaders.connected(request));
                 }
-            } else if (request.api() == Api.METADATA && request.client().mayOvertakeItsBatches()) {
+            } else if (request.api() == Api.METADATA
+                    && request.client().mayOvertakeItsBatches()
+                    && !request.client().needsOneBroker()) {
                 request.after(newLeaders.findFor(request), thread, work);
             } else if (request.api() == Api.METADATA || request.api() == Api.FIND_COORDINATOR) {
                 request.after(homes.findFor(request), thread, work);

@@ -1,6 +1,5 @@
 package io.cleave.server.node;
 
-import io.cleave.core.table.Incarnation;
 import io.cleave.common.SystemClock;
 import io.cleave.core.Invariant;
 import io.cleave.core.lifecycle.PartitionDriver;
@@ -22,6 +21,7 @@ import io.cleave.core.protocol.Relayed;
 import io.cleave.core.protocol.Transacted;
 import io.cleave.core.protocol.TurnedAway;
 import io.cleave.core.ring.Address;
+import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Retention;
 import io.cleave.core.topic.TopicMemory;
@@ -110,7 +110,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
                 new NoteSender(info.id(), process.peers(), SystemClock.INSTANCE));
         front = new KafkaFront(process, thread, thread, thread, thread, gate, logs.logs());
         NodeEnvironment environment = new NodeEnvironment(
-                process.peers(),
+                this::sendForNode,
                 logs.logs(),
                 SystemClock.INSTANCE,
                 new SplittableRandom(new SecureRandom().nextLong()),
@@ -259,6 +259,16 @@ public final class NodeRole implements Monitored, AutoCloseable {
         front.collect(samples);
         logs.collect(samples);
         samples.add(Metric.LOSS_REPORTS, witness.reports());
+    }
+
+    /** The node knows nothing of connections. */
+    private void sendForNode(Address to, Message message) {
+        process.peers()
+                .send(
+                        to,
+                        message instanceof Control.Leaving leaving
+                                ? new Control.Leaving(leaving.from(), front.hasClientsToSendAway())
+                                : message);
     }
 
     private void deliver(Address from, Message message) {

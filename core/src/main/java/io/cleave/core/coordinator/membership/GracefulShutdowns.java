@@ -9,6 +9,7 @@ import io.cleave.core.ring.Address;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -24,6 +25,9 @@ public final class GracefulShutdowns {
     private final FailureDetector failureDetector;
     private final Network network;
 
+    /** Those that still pass appends on, which only a live node may. */
+    private final Set<Incarnation> withClients = new HashSet<>();
+
     public GracefulShutdowns(FailureDetector failureDetector, Network network) {
         this.failureDetector = failureDetector;
         this.network = network;
@@ -31,6 +35,10 @@ public final class GracefulShutdowns {
 
     public void asked(Address from, Control.Leaving leaving, Table table) {
         failureDetector.leaves(leaving.from());
+        withClients.removeIf(node -> node.equals(leaving.from()) || !table.isLive(node));
+        if (leaving.hasClients()) {
+            withClients.add(leaving.from());
+        }
         if (!enoughStay(table)) {
             network.send(from, new Control.NoDestinations(leaving.from()));
         }
@@ -40,6 +48,7 @@ public final class GracefulShutdowns {
         for (Member member : index.table().members()) {
             Incarnation leaver = member.incarnation();
             if (failureDetector.isLeaving(leaver)
+                    && !withClients.contains(leaver)
                     && index.ownedBy(leaver).isEmpty()
                     && index.givenBy(leaver).isEmpty()) {
                 draft.evict(member, "it is stopping, and has handed everything over");

@@ -92,9 +92,12 @@ public final class Client {
                 && (shown.asksInVersionsForOneBroker || looksLikeSarama() || mayBeSarama());
     }
 
-    /** Whether another of its connections may be one that {@link #needsOneBroker}. */
+    /**
+     * Whether another of its connections may be one that {@link #needsOneBroker}. kafka-python 2.1 to 2.3 names itself only on its first,
+     * and must be shown the same leaders on all.
+     */
     public boolean mayHaveAHome() {
-        return mayKnowStandIns();
+        return mayKnowStandIns() || shown.namesKafkaPython;
     }
 
     // Appends
@@ -329,9 +332,10 @@ public final class Client {
                 || (shown.software == Software.UNNAMED && shown.hasOldestGreeting);
     }
 
-    /** Only for a request for metadata. Release 2.0 names no software, and greets on its first connection alone. */
+    /** Only for a request for metadata. Up to release 2.3 it greets on its first connection alone, and release 2.0 names no software. */
     private boolean mayBeKafkaPython() {
-        return shown.namesKafkaPython || (shown.software == Software.UNNAMED && version <= 1 && !looksLikeSarama());
+        boolean isUpTo23 = version <= 1 || ((version == 7 || version == 8) && shown.countsFromOne);
+        return shown.namesKafkaPython || (shown.software == Software.UNNAMED && isUpTo23 && !looksLikeSarama());
     }
 
     /** Streams puts this into every id of its consumers. */

@@ -1,7 +1,6 @@
 package io.cleave.server.kafka.clients;
 
 import java.util.EnumSet;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -36,6 +35,10 @@ public final class ClientKind {
     volatile boolean asksInVersionsForOneBroker;
 
     volatile boolean asksAsSomeSarama;
+
+    /** Whether it hasn't greeted, and numbers this connection's requests from 1. Sarama and kafkajs begin at 0. */
+    volatile boolean countsFromOne;
+
     volatile short syncVersion = -1;
     volatile short offsetFetchVersion = -1;
     volatile boolean producer;
@@ -50,6 +53,7 @@ public final class ClientKind {
     private boolean hasAsked;
     private boolean hasAddedSinceEnd;
     private int firstCorrelationId = 1;
+    private int firstIdWithoutGreeting = 1;
 
     /** What it has called itself in ApiVersions. Cleave's own connections do so only in the first of several. */
     public void noteSoftware(String name) {
@@ -62,6 +66,7 @@ public final class ClientKind {
     public void noteLogin(Greeted greeted) {
         hasOldestGreeting = greeted.inOldestVersion;
         firstCorrelationId += REQUESTS_OF_A_LOGIN;
+        firstIdWithoutGreeting += REQUESTS_OF_A_LOGIN - 1;
     }
 
     /** For questions that no particular request bears on. */
@@ -93,6 +98,9 @@ public final class ClientKind {
         // another node.
         if (!hasAsked && correlationId > firstCorrelationId) {
             reconnectedAtNanos = OptionalLong.of(nowNanos);
+        }
+        if (!hasAsked && request != ApiKeys.API_VERSIONS && correlationId == firstIdWithoutGreeting) {
+            countsFromOne = true;
         }
         hasAsked = true;
         if (onlyAdministers && NOT_FOR_ADMINS.contains(request)) {

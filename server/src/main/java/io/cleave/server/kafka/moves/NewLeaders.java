@@ -1,16 +1,14 @@
 package io.cleave.server.kafka.moves;
 
-import io.cleave.core.table.Incarnation;
-import io.cleave.core.passing.Passing;
 import com.google.common.hash.Hashing;
 import io.cleave.core.Bugs;
+import io.cleave.core.passing.Passing;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
-import io.cleave.core.ring.PartitionRef;
-import io.cleave.core.ring.TopicId;
 import io.cleave.core.table.FormatLevel;
+import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.RecentMoves;
@@ -23,6 +21,7 @@ import io.cleave.server.peer.OwnerCalls;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -30,7 +29,6 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -115,10 +113,16 @@ public final class NewLeaders {
     /** For Metadata. Gives the request its {@link KafkaRequest#leaders}. */
     public CompletableFuture<?> findFor(KafkaRequest request) {
         Table table = tables.get();
-        boolean isPassingOn = Passing.isOn(table);
+        // A node that owns nothing may be stopping, and may begin to refuse before this one hears of its eviction.
+        Set<Incarnation> passingOn = Passing.isOn(table)
+                ? table.partitions().stream()
+                        .map(Partition::owner)
+                        .filter(table::isLive)
+                        .collect(Collectors.toSet())
+                : Set.of();
         Asker asker = new Asker(request);
         return askEach(
-                        moves.at(nanos.getAsLong()).stream().filter(move -> !isPassingOn || mayRefuse(move.from(), table)),
+                        moves.at(nanos.getAsLong()).stream().filter(move -> !passingOn.contains(move.from())),
                         (node, own) -> node.live()
                                 ? stillLeaving(node, own, asker, LONGEST_DOUBT)
                                 : stillFrozen(node, own, asker))
@@ -130,25 +134,21 @@ public final class NewLeaders {
                 });
     }
 
-    /** A draining node may be evicted, and begin to refuse, before this one hears of it. */
-    private static boolean mayRefuse(Incarnation former, Table table) {
-        Member member = table.member(former.node());
-        return member == null || member.draining() || !table.isLive(former);
-    }
-
     /** The former owners of the newest moves are asked. */
     private CompletableFuture<List<Move>> askEach(
-            Stream<Move> some,
-            BiFunction<Member, List<Move>, CompletableFuture<List<Move>>> ask) {
-        List<CompletableFuture<List<Move>>> answers =
-                some.collect(Collectors.groupingBy(move -> move.from().node(), LinkedHashMap::new, Collectors.toList())).entrySet().stream()
-                        .flatMap(ofNode -> Stream.ofNullable(tables.get().member(ofNode.getKey()))
-                                .filter(node -> node.info().newestFormatLevel() >= FormatLevel.SIXTH)
-                                .map(node -> ask.apply(node, ofNode.getValue())))
-                        .limit(NODES_ASKED)
-                        .toList();
+            Stream<Move> some, BiFunction<Member, List<Move>, CompletableFuture<List<Move>>> ask) {
+        List<CompletableFuture<List<Move>>> answers = some
+                .collect(Collectors.groupingBy(move -> move.from().node(), LinkedHashMap::new, Collectors.toList()))
+                .entrySet()
+                .stream()
+                .flatMap(ofNode -> Stream.ofNullable(tables.get().member(ofNode.getKey()))
+                        .filter(node -> node.info().newestFormatLevel() >= FormatLevel.SIXTH)
+                        .map(node -> ask.apply(node, ofNode.getValue())))
+                .limit(NODES_ASKED)
+                .toList();
         return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
-                .thenApply(all -> answers.stream().flatMap(each -> each.join().stream()).toList());
+                .thenApply(all ->
+                        answers.stream().flatMap(each -> each.join().stream()).toList());
     }
 
     /** A failover is held up only for a connection that has itself carried such batches. */

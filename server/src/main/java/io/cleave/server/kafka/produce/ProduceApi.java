@@ -1,6 +1,5 @@
 package io.cleave.server.kafka.produce;
 
-import java.util.function.Consumer;
 import io.cleave.common.RelayTags;
 import io.cleave.core.access.Permission;
 import io.cleave.core.log.LogReader;
@@ -30,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
@@ -103,7 +103,11 @@ public final class ProduceApi {
         }
     }
 
-    private void start(KafkaRequest request, StockRoute route, ProduceRequest asked, TopicAuthorizer.@Nullable Decisions decisions) {
+    private void start(
+            KafkaRequest request,
+            StockRoute route,
+            ProduceRequest asked,
+            TopicAuthorizer.@Nullable Decisions decisions) {
         Production production = new Production(request, route, asked, decisions);
         if (isCostlyToCheck(asked) || SlicedAppends.areNeededFor(request)) {
             request.inTurnOn(inflaters.apply(request.access().principalName()), () -> {
@@ -177,7 +181,11 @@ public final class ProduceApi {
 
         private int checked;
 
-        Production(KafkaRequest request, StockRoute route, ProduceRequest asked, TopicAuthorizer.@Nullable Decisions decisions) {
+        Production(
+                KafkaRequest request,
+                StockRoute route,
+                ProduceRequest asked,
+                TopicAuthorizer.@Nullable Decisions decisions) {
             this.route = route;
             this.decisions = decisions;
             this.request = request;
@@ -226,7 +234,11 @@ public final class ProduceApi {
                     request.client().notePlainBatch();
                 }
                 SlicedAppends.append(
-                        this::append, request, adjustedToKinds(checker.accepted()), acks != 0, this::answerOnceCompared);
+                        this::append,
+                        request,
+                        adjustedToKinds(checker.accepted()),
+                        acks != 0,
+                        this::answerOnceCompared);
             } else {
                 relaying.relay(
                         new Relayed.Request(
@@ -240,7 +252,8 @@ public final class ProduceApi {
             if (request.tags().ringVersion().isEmpty() && transaction == null) {
                 route.append(request, acks != 0, appends, answer);
             } else {
-                broker.append(request.tags().route(), appends, results -> request.onIoThread(() -> answer.accept(results)));
+                broker.append(
+                        request.tags().route(), appends, results -> request.onIoThread(() -> answer.accept(results)));
             }
         }
 
@@ -411,7 +424,7 @@ public final class ProduceApi {
 
         private void send() {
             if (acks != 0) {
-                request.answer(response);
+                request.answer(response.setThrottleTimeMs(route.pauseMillis()));
             } else if (lastRefusal == null) {
                 request.answerNothing();
             } else {

@@ -1,6 +1,5 @@
 package io.cleave.server.kafka.produce;
 
-import io.cleave.core.node.state.Broker;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
 import io.cleave.server.kafka.memory.Limits;

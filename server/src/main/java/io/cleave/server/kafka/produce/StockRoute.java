@@ -15,4 +15,9 @@ public interface StockRoute {
      * @param answer runs on the I/O thread
      */
     void append(KafkaRequest request, boolean isAwaited, List<Append> appends, Consumer<List<Appended>> answer);
+
+    /** For how long an answer asks its client to pause. On the I/O thread. */
+    default int pauseMillis() {
+        return 0;
+    }
 }

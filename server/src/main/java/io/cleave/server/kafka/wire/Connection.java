@@ -14,6 +14,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -253,6 +254,16 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         if (channel.isOpen()) {
             LOG.info("Closing the connection from {}: {}", channel.remoteAddress(), reason);
             channel.close();
+        }
+    }
+
+    boolean hasAnsweredAll() {
+        return open.isEmpty() && outbox.isEmpty();
+    }
+
+    void closeOutput() {
+        if (channel.isOpen() && channel instanceof DuplexChannel socket) {
+            socket.shutdownOutput();
         }
     }
 

@@ -5,6 +5,15 @@ import java.time.Duration;
 
 /** A connection, as its lane uses it. */
 public final class LaneConnection implements ClientConnection {
+    private static final Duration QUIET = Duration.ofMillis(20);
+    private static final Duration LOOK_AGAIN = Duration.ofMillis(2);
+
+    /** Closing a socket that has unread requests resets it, which could cost the client its last answers. */
+    private static final Duration BEFORE_A_RESET = Duration.ofMillis(250);
+
+    /** A connection that hasn't been quiet by then begins no more requests. */
+    private static final Duration PATIENCE = Duration.ofSeconds(1);
+
     private final Connection connection;
 
     public LaneConnection(KafkaRequest any) {
@@ -33,5 +42,35 @@ public final class LaneConnection implements ClientConnection {
         }
         connection.inbox().readWhatHasArrived();
         return connection.inbox().hasRoom() && connection.inbox().isEmpty();
+    }
+
+    /** A request that crosses the hang-up isn't stored, and its client knows that it has no answer. On the I/O thread. */
+    public void closeWhenQuiet() {
+        closeWhenQuiet(connection.nanos());
+    }
+
+    /** For a producer that wants no answers. What it sends before it notices still arrives. On the I/O thread. */
+    public void closeButReadOn() {
+        connection.closeOutput();
+    }
+
+    private void closeWhenQuiet(long sinceNanos) {
+        if (!connection.isOpen()
+                || connection.isQuiet(QUIET)
+                || connection.nanos() - sinceNanos >= PATIENCE.toNanos()) {
+            connection.inbox().hold();
+            closeOnceAnswered();
+        } else {
+            connection.schedule(LOOK_AGAIN, () -> closeWhenQuiet(sinceNanos));
+        }
+    }
+
+    private void closeOnceAnswered() {
+        if (connection.hasAnsweredAll()) {
+            connection.closeOutput();
+            connection.schedule(BEFORE_A_RESET, () -> connection.hangUp("this node is stopping"));
+        } else if (connection.isOpen()) {
+            connection.schedule(LOOK_AGAIN, this::closeOnceAnswered);
+        }
     }
 }

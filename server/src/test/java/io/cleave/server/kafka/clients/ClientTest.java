@@ -3,6 +3,7 @@ package io.cleave.server.kafka.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -31,6 +32,49 @@ class ClientTest {
         assertThat(new Client(shown, request, version, () -> "billing").needsOneBroker())
                 .as(who)
                 .isEqualTo(getsOne);
+    }
+
+    /** With a login, which takes two requests. */
+    @ParameterizedTest
+    @CsvSource({
+        "kafka-python 2.3, 8, 3, true",
+        "kafka-python 2.1, 7, 3, true",
+        "Sarama, 7, 2, false",
+        "Sarama again, 7, 5, false"
+    })
+    void aNewerKafkaPythonIsKnownWithoutItsGreeting(String who, short version, int correlationId, boolean isKnown) {
+        ClientKind shown = new ClientKind();
+        shown.noteLogin(ClientKind.Greeted.NOT_AT_ALL);
+        shown.note(ApiKeys.METADATA, version, correlationId, 0);
+
+        assertThat(new Client(shown, ApiKeys.METADATA, version, () -> "billing").asksOnlyListedBrokers())
+                .as(who)
+                .isEqualTo(isKnown);
+    }
+
+    @Test
+    void itHasItsHomeOnTheConnectionThatGreetsToo() {
+        ClientKind shown = new ClientKind();
+        shown.note(ApiKeys.API_VERSIONS, (short) 4, 1, 0);
+        shown.noteSoftware("kafka-python");
+        shown.note(ApiKeys.METADATA, (short) 8, 2, 0);
+
+        assertThat(new Client(shown, ApiKeys.METADATA, (short) 8, () -> "billing").needsOneBroker())
+                .isTrue();
+    }
+
+    /** franz-go calls itself kgo. */
+    @ParameterizedTest
+    @CsvSource({"apache-kafka-java, true, true", "librdkafka, true, false", "kgo, false, false", "'', false, false"})
+    void onlyClientsThatAreKnownToBearItAreToldOfLeadersInRefusals(
+            String software, boolean ofAppends, boolean ofFetches) {
+        ClientKind shown = new ClientKind();
+        shown.noteSoftware(software);
+
+        assertThat(new Client(shown, ApiKeys.PRODUCE, (short) 12, () -> "").takesLeadersFromAppends())
+                .isEqualTo(ofAppends);
+        assertThat(new Client(shown, ApiKeys.FETCH, (short) 16, () -> "").takesLeadersFromFetches())
+                .isEqualTo(ofFetches);
     }
 
     /** Both find a coordinator and ask for metadata in version 1, but only aiokafka greets. */

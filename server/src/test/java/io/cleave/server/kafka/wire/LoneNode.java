@@ -1,8 +1,5 @@
 package io.cleave.server.kafka.wire;
 
-import java.util.Random;
-import io.cleave.server.kafka.moves.StockLane;
-import io.cleave.core.passing.Passing;
 import io.cleave.core.Clock;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.node.Node;
@@ -10,6 +7,7 @@ import io.cleave.core.node.state.Broker;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.NodeSettings;
 import io.cleave.core.node.warmup.MemoryLogs;
+import io.cleave.core.passing.Passing;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.protocol.TopicOrder;
@@ -53,6 +51,8 @@ import io.cleave.server.kafka.group.GroupApis;
 import io.cleave.server.kafka.group.HeartbeatRelay;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
+import io.cleave.server.kafka.moves.Farewell;
+import io.cleave.server.kafka.moves.StockLane;
 import io.cleave.server.kafka.order.Sender;
 import io.cleave.server.kafka.order.Senders;
 import io.cleave.server.kafka.produce.ProduceApi;
@@ -73,6 +73,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -123,6 +124,7 @@ final class LoneNode implements ConnectionHandler, Clock {
     private final Fetcher fetcher;
     private final ProduceApi produce;
     private final StockLane lane;
+    final Farewell farewell = new Farewell(1, () -> TABLE, this::nanos);
     private Consumer<KafkaRequest> groups = request -> request.hangUp("groups need a real node");
     private long skippedNanos;
 
@@ -165,7 +167,7 @@ final class LoneNode implements ConnectionHandler, Clock {
                 thread);
         produce = new ProduceApi(
                 0, node, node, new TopicAuthorizer(directory), () -> TABLE, ringUpdates, logs, token -> inflater);
-        lane = new StockLane(new Passing(node, this::loopBack, () -> TABLE, this, new Random(0)));
+        lane = new StockLane(new Passing(node, this::loopBack, () -> TABLE, this, new Random(0)), farewell);
         controller = new Controller(0, node, directory, () -> TABLE, thread);
         caller = controller.newCaller();
         node.manage(List.of(TopicOrder.of(TopicAction.CREATE, PartitionRef.named("t"))), outcomes -> {});

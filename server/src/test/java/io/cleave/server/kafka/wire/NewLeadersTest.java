@@ -38,7 +38,7 @@ class NewLeadersTest {
     private final StockCalls producer = new StockCalls(former);
     private Table table = LoneNode.TABLE;
     private long nanos;
-    private boolean isFormerOwnerDraining = true;
+    private boolean keepsARange;
     private boolean isFormerOwnerSilent;
     private boolean isFormerOwnerDead;
     private final NewLeaders leaders = new NewLeaders(
@@ -114,7 +114,7 @@ class NewLeadersTest {
 
     @Test
     void aFormerOwnerThatPassesBatchesOnIsNotWaitedFor() {
-        isFormerOwnerDraining = false;
+        keepsARange = true;
         move(true);
         isFormerOwnerSilent = true;
 
@@ -172,10 +172,12 @@ class NewLeadersTest {
                 3,
                 old.leader(),
                 List.of(
-                        new Member(LoneNode.INFO, 0, FORMER, isFormerOwnerLive, isFormerOwnerDraining),
+                        new Member(LoneNode.INFO, 0, FORMER, isFormerOwnerLive, false),
                         new Member(new NodeInfo(1, "", THERE, THERE, THERE), 0, NEW, true, false)),
                 old.evicted(),
-                List.of(new Partition(0, HashRange.ALL, NEW, 3, List.of(new Tenure(FORMER, 2)))),
+                List.of(
+                        new Partition(0, HashRange.evenShare(0, 2), NEW, 3, List.of(new Tenure(FORMER, 2))),
+                        new Partition(1, HashRange.evenShare(1, 2), keepsARange ? FORMER : NEW, 3, List.of())),
                 old.splits(),
                 old.nextId(),
                 old.seededPartitions(),
