@@ -1,6 +1,6 @@
 # Planned moves reorder the records of a Java producer with `acks=1`
 
-Status: open.
+Status: partly fixed. A former owner now [passes the batches on](../passing-appends-on.md), so only a failure sets it off. What follows was written before that.
 
 **Found by** independent testing.
 
@@ -44,6 +44,6 @@ With three producers of six partitions each, it worked. Each cell is one run on 
 
 The round had no time left to mend and test that. A next attempt must know before a move whether it can reach a node, and ask one question for each range instead of each partition. It would still not cover an owner's failure, when the client reverses its unanswered batches by itself.
 
-**Test.** `PlainJavaProducerTest`, which is expected to fail. It shows the refusals, and doesn't run the client.
+**Tests.** `ConstantMovesIT` runs the client through moves and stops. `PlainJavaProducerTest`, which is expected to fail, shows a deposed owner's refusals.
 
-Known issue: Kafka's Java producer without idempotence, which `acks=1` switches off silently, stores records out of order in any split or move if it is connected directly. No fault is needed. Keep `acks=all`, or set `max.in.flight.requests.per.connection=1`. A gateway prevents it unless an owner fails.
+Known issue: Kafka's Java producer without idempotence, which `acks=1` switches off silently, can store records out of order when an owner fails or is evicted. Keep `acks=all`, or set `max.in.flight.requests.per.connection=1`.

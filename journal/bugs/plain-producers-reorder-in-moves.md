@@ -49,6 +49,8 @@ With the first fix in, it held in 94 moves without a fault. That is too few to s
 
 kafka-python 2.3 gets the same treatment, but wasn't run.
 
-**Tests.** `LeaderChangesTest`, and `NewLeadersTest`, whose last test is expected to fail.
+**The third fix** has a live former owner [pass the batches on](../passing-appends-on.md). It replaced the first fix, and left the second only for former owners that refuse.
 
-Known issue: A directly connected producer that retries without idempotence, as librdkafka's does by default, can store records out of order after a fault: when an owner stays frozen for over 10 s or is cut off, or when the network holds a batch or its refusal for over 200 ms during a move. A rare case without a fault isn't ruled out. Set `enable.idempotence=true`, or use a gateway.
+**Tests.** `PassingSimulationTest`, `ConstantMovesIT`, and `NewLeadersTest`, whose last test is expected to fail.
+
+Known issue: A directly connected producer without idempotence, such as librdkafka's by default, can store records out of order after a fault: after a crash, when an owner stays frozen or is cut off, or when the network holds a batch for over 75 ms just as the producer turns to a new leader. Without a fault, it must turn away from a node within 75 ms of the partition's return there. kafka-python 2.3 has also done it through a gateway, in an outage. Set `enable.idempotence=true`, or at least use a gateway.

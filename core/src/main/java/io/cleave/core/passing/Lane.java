@@ -283,7 +283,6 @@ public final class Lane {
         Batch oldest = line.waiting.element();
         if (oldest.request.producer == Producer.FOLLOWS_HINTS
                 && !oldest.isPlain()
-                && place.partition().isSettled()
                 && nowNanos - nudgedAtNanos >= NUDGE_NANOS) {
             nudgedAtNanos = nowNanos;
             if (nudged.size() >= MOST_REMEMBERED) {
