@@ -49,7 +49,10 @@ class OlderBuildsTest {
     @Test
     void anOlderNodeIsNotAdmitted() {
         int id = cluster.nodes.size();
-        cluster.receive(new Control.Join(older(new Actor(id).info), 1, Incarnation.NONE));
+        Actor newcomer = new Actor(id);
+        newcomer.silent = true;
+        cluster.nodes.add(newcomer);
+        cluster.receive(new Control.Join(older(newcomer.info), 1, Incarnation.NONE));
         cluster.run(2000);
 
         assertThat(cluster.table.member(id)).isNull();
