@@ -5,7 +5,8 @@ topics:
   count: 300
   name: "orders.{n}"
   hot: [{topics: 200, share: 0.8}]
-traffic: {rate: 1000, warmup: 2s, duration: 14s, client: gateway, producers: 4, writers_per_topic: 2, tailed_topics: 100, new_topics_per_s: 2}
+traffic: {rate: 1000, warmup: 2s, duration: 30s, client: gateway, producers: 4, writers_per_topic: 2, tailed_topics: 100, new_topics_per_s: 2}
+# The kill must fall into the traffic, also if a crowded machine takes 20 s over the split.
 events:
   - {at: 1s, do: split, partition: hot0}
   - {at_phase: done, do: pause, target: source, for: 5s}

@@ -5,8 +5,10 @@ import java.io.UncheckedIOException;
 import java.lang.reflect.Constructor;
 import java.time.Instant;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.InvocationInterceptor;
 import org.junit.jupiter.api.extension.LifecycleMethodExecutionExceptionHandler;
@@ -17,18 +19,23 @@ import org.opentest4j.TestAbortedException;
 /**
  * Adds what the servers logged to a test's failure, so that the build's output explains it without the machine on which
  * it ran. JUnit finds this extension by itself, so no test has to ask for it. Tests start and stop clusters in
- * constructors and lifecycle methods too, so those are covered as well.
+ * constructors and lifecycle methods too, so those are covered as well. A test with real processes fails with an
+ * {@link ExplainedFailure} instead of its own exception.
  */
 public final class ExplainFailures
         implements TestExecutionExceptionHandler,
                 LifecycleMethodExecutionExceptionHandler,
                 InvocationInterceptor,
+                BeforeAllCallback,
                 AfterEachCallback,
                 AfterAllCallback {
     private static final StandardErrorTap STANDARD_ERROR = StandardErrorTap.install();
 
     /** When the previous test ended. */
     private Instant start = Instant.now();
+
+    /** Only in a class of tests with real processes. */
+    private @Nullable MachineWatch machine;
 
     /** The context to which a constructor's {@code @TempDir} belongs. */
     @Override
@@ -73,13 +80,31 @@ public final class ExplainFailures
     }
 
     @Override
-    public void afterEach(ExtensionContext context) {
-        startAfresh();
+    public void beforeAll(ExtensionContext context) throws IOException {
+        watchMachine(hasRealProcesses(context));
     }
 
     @Override
-    public void afterAll(ExtensionContext context) {
+    public void afterEach(ExtensionContext context) throws IOException {
         startAfresh();
+        watchMachine(hasRealProcesses(context));
+    }
+
+    @Override
+    public void afterAll(ExtensionContext context) throws IOException {
+        startAfresh();
+        watchMachine(false);
+    }
+
+    private static boolean hasRealProcesses(ExtensionContext context) {
+        return context.getRequiredTestClass().getName().matches(".*IT(\\$.*)?");
+    }
+
+    private void watchMachine(boolean fromNowOn) throws IOException {
+        if (machine != null) {
+            machine.close();
+        }
+        machine = fromNowOn ? new MachineWatch() : null;
     }
 
     private void startAfresh() {
@@ -98,6 +123,9 @@ public final class ExplainFailures
             }
             if (!logs.isEmpty()) {
                 failure.addSuppressed(new ServerLogs(start, logs));
+            }
+            if (machine != null) {
+                return new ExplainedFailure(failure, LogFolders.findings(context), logs, machine.describe());
             }
         } catch (IOException | UncheckedIOException unreadable) {
             failure.addSuppressed(unreadable);

@@ -26,10 +26,18 @@ final class LogDigest {
     /** Ports, durations and session ids differ between repeats. Shorter numbers usually name a node, so they count. */
     private static final Pattern INCIDENTAL = Pattern.compile("0x\\p{XDigit}+|\\d{3,}");
 
+    private static final Pattern SEED = Pattern.compile("with the seed (-?\\d+)");
+
+    /** The first line of a message's latest occurrence. Whatever bypassed the logger counts as an error. */
+    record Headline(String time, boolean isError, String text) {}
+
     /** By their text without the incidental numbers, in the order of their latest occurrence. */
     private final Map<String, Message> messages = new LinkedHashMap<>();
 
+    private final List<String> seeds = new ArrayList<>();
+
     private @Nullable Message current;
+    private String latestTime = "";
     private int forgotten;
 
     synchronized void add(String fullLine) {
@@ -40,20 +48,22 @@ final class LogDigest {
                 current.addToTrace(line);
             }
         } else if (logged.matches()) {
-            boolean wanted = logged.group(2).equals("WARN")
-                    || logged.group(2).equals("ERROR")
-                    || line.contains("Closing the connection");
-            current = wanted ? keep(line, logged.group(3), logged.group(1)) : null;
+            latestTime = logged.group(1);
+            SEED.matcher(line).results().forEach(seed -> seeds.add(seed.group(1)));
+            boolean isError = logged.group(2).equals("ERROR");
+            boolean wanted = isError || logged.group(2).equals("WARN") || line.contains("Closing the connection");
+            current = wanted ? keep(line, new Headline(latestTime, isError, logged.group(3)), latestTime) : null;
         } else if (!line.isBlank()) {
-            current = keep(line, line, "");
+            current = keep(line, new Headline(latestTime, true, line), "");
         }
     }
 
-    private Message keep(String line, String text, String time) {
-        String key = INCIDENTAL.matcher(text).replaceAll("#");
+    private Message keep(String line, Headline headline, String time) {
+        String key = INCIDENTAL.matcher(headline.text()).replaceAll("#");
         Message earlier = messages.remove(key);
-        Message message =
-                earlier == null ? new Message(line, 1, time) : new Message(line, earlier.count + 1, earlier.firstTime);
+        Message message = earlier == null
+                ? new Message(line, headline, 1, time)
+                : new Message(line, headline, earlier.count + 1, earlier.firstTime);
         messages.put(key, message);
         if (messages.size() > MAX_MESSAGES) {
             messages.remove(messages.keySet().iterator().next());
@@ -64,6 +74,15 @@ final class LogDigest {
 
     synchronized boolean isEmpty() {
         return messages.isEmpty();
+    }
+
+    /** One for each start of the process. */
+    synchronized List<String> seeds() {
+        return List.copyOf(seeds);
+    }
+
+    synchronized List<Headline> headlines() {
+        return messages.values().stream().map(message -> message.headline).toList();
     }
 
     /** The latest messages that fit in so many characters, oldest first, after a line that counts the others. */
@@ -85,14 +104,16 @@ final class LogDigest {
 
     private static final class Message {
         private final String line;
+        private final Headline headline;
         private final int count;
         private final String firstTime;
         private final StringBuilder trace = new StringBuilder();
         private int frames;
         private int causes;
 
-        Message(String line, int count, String firstTime) {
+        Message(String line, Headline headline, int count, String firstTime) {
             this.line = line;
+            this.headline = headline;
             this.count = count;
             this.firstTime = firstTime;
         }

@@ -25,6 +25,9 @@ public final class LogFolders implements TempDirFactory {
     /** Not every {@code *.log}: a bookie's files of entries end that way too. */
     private static final Set<String> LOG_NAMES = Set.of("server.log", "gateway.log");
 
+    /** A program that a test runs writes its verdict into a file of this name, for the test's failure to quote. */
+    public static final String FINDINGS = "findings.txt";
+
     private record Folders(List<Path> paths) {}
 
     @Override
@@ -42,16 +45,30 @@ public final class LogFolders implements TempDirFactory {
     /** Reads the logs in the folders of a test and of its class. The keys are their paths. */
     static Map<String, LogDigest> digests(ExtensionContext context) throws IOException {
         Map<String, LogDigest> digests = new TreeMap<>();
+        for (Path log : filesOf(context, LOG_NAMES)) {
+            digests.put(log.toString(), digestOf(log));
+        }
+        return digests;
+    }
+
+    static String findings(ExtensionContext context) throws IOException {
+        StringBuilder findings = new StringBuilder();
+        for (Path file : filesOf(context, Set.of(FINDINGS))) {
+            findings.append(Files.readString(file));
+        }
+        return findings.toString();
+    }
+
+    private static List<Path> filesOf(ExtensionContext context, Set<String> names) throws IOException {
+        List<Path> files = new ArrayList<>();
         for (ExtensionContext owner = context;
                 owner != null;
                 owner = owner.getParent().orElse(null)) {
             for (Path folder : ownedBy(owner)) {
-                for (Path log : logsUnder(folder)) {
-                    digests.put(log.toString(), digestOf(log));
-                }
+                files.addAll(filesUnder(folder, names));
             }
         }
-        return digests;
+        return files;
     }
 
     /** The key is the context's own, or a test would inherit its class's list and add to that. */
@@ -61,13 +78,13 @@ public final class LogFolders implements TempDirFactory {
                 .paths();
     }
 
-    private static List<Path> logsUnder(Path folder) throws IOException {
-        List<Path> logs = new ArrayList<>();
+    private static List<Path> filesUnder(Path folder, Set<String> names) throws IOException {
+        List<Path> files = new ArrayList<>();
         Files.walkFileTree(folder, new SimpleFileVisitor<>() {
             @Override
             public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
-                if (LOG_NAMES.contains(file.getFileName().toString())) {
-                    logs.add(file);
+                if (names.contains(file.getFileName().toString())) {
+                    files.add(file);
                 }
                 return FileVisitResult.CONTINUE;
             }
@@ -78,7 +95,7 @@ public final class LogFolders implements TempDirFactory {
                 return FileVisitResult.CONTINUE;
             }
         });
-        return logs;
+        return files;
     }
 
     private static LogDigest digestOf(Path log) throws IOException {

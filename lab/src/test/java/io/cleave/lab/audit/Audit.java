@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -31,8 +30,9 @@ import java.util.stream.Stream;
  * a {@link RelayRace}. Those below 2000 leave out what 100 and 800 add, and the others treat every node as hot and
  * add {@link FailoverFaults}, a {@link TopicEditor}, {@link TopicRetention} and {@link Revocations}.
  *
- * <p>A fourth argument, {@code bookkeeper}, runs it on stock bookies. That leaves out the {@link EvictionFaults} and
- * {@link VolumeFaults}, since they damage the built-in engine's files.
+ * <p>A further argument, {@code bookkeeper}, runs it on stock bookies. That leaves out the {@link EvictionFaults} and
+ * {@link VolumeFaults}, since they damage the built-in engine's files. With {@code no-expiry}, an even seed keeps its
+ * episodes but has the long retention, so that all of its records must be read back.
  */
 public final class Audit {
     private static final long FIRST_HARSH_SEED = 100;
@@ -51,8 +51,9 @@ public final class Audit {
         folder = Path.of(arguments[0]).toAbsolutePath();
         seed = Long.parseLong(arguments[1]);
         length = Duration.ofSeconds(Long.parseLong(arguments[2]));
-        retention = seed % 2 == 0 ? Duration.ofSeconds(15) : Duration.ofDays(7);
-        engine = arguments.length > 3 ? EngineKind.valueOf(arguments[3].toUpperCase(Locale.ROOT)) : EngineKind.BUILTIN;
+        List<String> options = List.of(arguments).subList(3, arguments.length);
+        retention = seed % 2 == 0 && !options.contains("no-expiry") ? Duration.ofSeconds(15) : Duration.ofDays(7);
+        engine = options.contains("bookkeeper") ? EngineKind.BOOKKEEPER : EngineKind.BUILTIN;
     }
 
     public static void main(String[] arguments) throws InterruptedException {

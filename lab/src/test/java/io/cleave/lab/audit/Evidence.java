@@ -92,6 +92,9 @@ final class Evidence {
     /** Why the audit stopped before it had read everything back, if it did. */
     volatile @Nullable String unfinished;
 
+    /** What {@link #tell} has printed. */
+    final Queue<String> story = new ConcurrentLinkedQueue<>();
+
     private final long began = System.nanoTime();
 
     void answer(Sent append, Fate fate, long offset) {
@@ -99,7 +102,10 @@ final class Evidence {
     }
 
     void tell(String what) {
-        System.out.printf("%tT.%<tL %5.1f %s%n", System.currentTimeMillis(), (System.nanoTime() - began) / 1e9, what);
+        String line =
+                "%tT.%<tL %5.1f %s".formatted(System.currentTimeMillis(), (System.nanoTime() - began) / 1e9, what);
+        System.out.println(line);
+        story.add(line);
     }
 
     void complain(String what) {

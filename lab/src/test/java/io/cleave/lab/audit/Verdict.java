@@ -1,8 +1,15 @@
 package io.cleave.lab.audit;
 
+import io.cleave.core.testlogs.LogFolders;
 import io.cleave.lab.audit.Evidence.Fate;
+import io.cleave.lab.audit.Evidence.Got;
+import io.cleave.lab.audit.Evidence.Value;
+import io.cleave.lab.os.Folders;
 import io.cleave.server.admin.api.NodeView;
 import io.cleave.server.admin.api.SplitView;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,12 +18,17 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Holds the evidence to the rules, and prints what was done and found. */
+/** Holds the evidence to the rules, and prints what was done and found. The verdict is saved in the folder too. */
 final class Verdict {
+    /** So many of the run's last steps are saved with the verdict. */
+    private static final int LAST_STEPS = 15;
+
     private Verdict() {}
 
     /** Says whether the run finished and broke no rule. */
@@ -25,24 +37,52 @@ final class Verdict {
         findings.addAll(RecordRules.check(evidence, retention));
         findings.addAll(TableRules.check(evidence));
         summarise(evidence);
+        List<String> lines = new ArrayList<>();
         findings.stream()
                 .collect(Collectors.groupingBy(
                         finding -> finding.substring(0, Math.max(0, finding.indexOf(':'))),
                         LinkedHashMap::new,
                         Collectors.toList()))
                 .forEach((kind, all) -> {
-                    System.out.printf("FOUND %d times: %s%n", all.size(), kind);
-                    all.stream().limit(5).forEach(finding -> System.out.println("    " + finding));
+                    lines.add("FOUND %d times: %s".formatted(all.size(), kind));
+                    all.stream().limit(5).forEach(finding -> lines.add("    " + finding));
                 });
         boolean finished = evidence.unfinished == null;
         if (!finished) {
-            System.out.println(
-                    "the audit couldn't finish, so it can't say whether anything was lost: " + evidence.unfinished);
+            lines.add("the audit couldn't finish, so it can't say whether anything was lost: " + evidence.unfinished);
         }
+        lines.add(coverage(evidence));
         String verdict =
                 !findings.isEmpty() ? "FAILED, see " + folder : finished ? "PASSED" : "UNFINISHED, see " + folder;
-        System.out.printf("seed %d: %s%n", seed, verdict);
+        lines.add("seed %d: %s".formatted(seed, verdict));
+        lines.forEach(System.out::println);
+        save(lines, List.copyOf(evidence.story), folder);
         return finished && findings.isEmpty();
+    }
+
+    /** A run with expiry can pass although little was left to read back, so this says how much was. */
+    private static String coverage(Evidence evidence) {
+        Set<Value> readBack = evidence.steps.stream()
+                .filter(step -> step.reader().equals(Evidence.READ_BACK))
+                .flatMap(step -> step instanceof Got got ? Stream.of(got.value()) : Stream.empty())
+                .collect(Collectors.toSet());
+        List<Value> acknowledged = evidence.answers.stream()
+                .filter(answer -> answer.fate() == Fate.ACKNOWLEDGED)
+                .filter(answer -> !evidence.deleted.contains(answer.sent().topic()))
+                .map(answer -> answer.sent().value())
+                .toList();
+        return "read back %d of %d acknowledged records"
+                .formatted(acknowledged.stream().filter(readBack::contains).count(), acknowledged.size());
+    }
+
+    private static void save(List<String> verdict, List<String> story, Path folder) {
+        List<String> lines = new ArrayList<>(verdict);
+        lines.addAll(story.subList(Math.max(0, story.size() - LAST_STEPS), story.size()));
+        try {
+            Files.write(Folders.create(folder).resolve(LogFolders.FINDINGS), lines);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static void summarise(Evidence evidence) {

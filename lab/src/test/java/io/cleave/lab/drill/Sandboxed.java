@@ -25,8 +25,6 @@ import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
  * the folder that the property {@code drills.dir} names.
  */
 final class Sandboxed implements InvocationInterceptor, ParameterResolver {
-    private static final String FAILURE = "failure.txt";
-
     @Override
     public boolean supportsParameter(ParameterContext parameter, ExtensionContext context) {
         return parameter.getParameter().getType() == Drill.class;
@@ -57,10 +55,7 @@ final class Sandboxed implements InvocationInterceptor, ParameterResolver {
                         name,
                         Folders.create(logs).toString()));
 
-        Path failure = logs.resolve(FAILURE);
-        assertThat(exitCode)
-                .as("see %s%n%s", logs, Files.exists(failure) ? Files.readString(failure) : "")
-                .isZero();
+        assertThat(exitCode).as("the exit code of the drill in %s", logs).isZero();
     }
 
     public static void main(String[] args) throws IOException, ReflectiveOperationException {
@@ -72,9 +67,9 @@ final class Sandboxed implements InvocationInterceptor, ParameterResolver {
             tests.getDeclaredMethod(args[1], Drill.class)
                     .invoke(tests.getDeclaredConstructor().newInstance(), drill);
             exitCode = 0;
-        } catch (InvocationTargetException failed) {
-            try (PrintWriter out = new PrintWriter(Files.newBufferedWriter(folder.resolve(FAILURE)))) {
-                failed.printStackTrace(out);
+        } catch (InvocationTargetException | RuntimeException failed) {
+            try (PrintWriter out = new PrintWriter(Files.newBufferedWriter(folder.resolve(LogFolders.FINDINGS)))) {
+                (failed instanceof InvocationTargetException ? failed.getCause() : failed).printStackTrace(out);
             }
         }
         // This is also what ends the cluster.
