@@ -74,3 +74,28 @@ None of these was silent, so the guess is that the machine's disk stalled for a 
 
 `SecurityIT.theHistoryNamesTheCaller…` failed once, because a coordinator didn't answer `cleave partition move` in time. That build shared 32 cores with other work, at a load of 180, and its classes took up to four minutes each.
 The coordinators logged nothing. The load is the likely cause, which isn't proved, and the test is unchanged.
+
+## Failures that explain themselves
+
+Three of five commits that had passed the whole build failed it on another machine, and only the last lines of those builds were kept. Maven repeats each failure's message there, but not its suppressed exceptions,
+which had the servers' logs, nor the audit's findings, which went to standard output. So `ExplainFailures` now replaces an `*IT`'s failure with one whose message has the gist, and keeps the first as its cause.
+Printing from a listener at the end of each test JVM was the other option, but that would land among the other classes' output, minutes before the end.
+
+The slowest sync comes from a probe in the tests' JVM, which syncs one byte four times a second. The servers' own metrics would be nearer to the truth, but a killed server takes them along.
+
+## A kill that fell after the traffic
+
+`ci/consumer-group.yaml` and `ci/stock-clients.yaml` kill a node 8 s after their split is done, and the lab gives an event up when the traffic ends. With 14 s of traffic, a split that took over 5 s failed the run although every promise held.
+That was a limit on speed which nobody had meant to set. The traffic now lasts 30 s, and the events and expectations are the same. The group is also watched for about 20 s after the kill instead of 4, so a late rebalance now counts.
+Traffic that lasts until the last event would leave no margin to choose, but every part of a run computes its schedule from the duration beforehand.
+
+## An audit that read back two records
+
+With seed 2 the retention is 15 s, and one passing run had 2 of 130,000 records left to read back. Every verdict now says how many were read back. `AuditIT` demands all, and so does
+`AuditWithFullReadBackIT`, which plays the episodes of seed 2 without expiry.
+
+## A pause that missed the cutover
+
+`ci/stalled-coordinator.yaml` failed once, at a load of 87 with 10% of the CPU time stolen, and with a lower priority than a full build beside it. The coordinator committed the cutover, and the adoption 225 ms later.
+The lab's pause landed 73 ms after that had been drawn up. Every promise held. This is the race that is listed under "What was left", and it is the first time that it was seen to be lost.
+Four workloads have it: `stalled-coordinator`, `node-loss`, `bookie-loss` and `store-pause`. They are unchanged. A hand-over that is quicker than today's will need a way to hold the phase open until the fault has landed.

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The failure of a test with real processes. A build repeats each failure's message at its very end, and those lines may
@@ -48,7 +49,7 @@ final class ExplainedFailure extends AssertionError {
     }
 
     /** An assertion names its subject first, and a quoted program gives its verdict last. */
-    private static String shortened(Object quoted) {
+    private static String shortened(@Nullable String quoted) {
         String text = String.valueOf(quoted).strip();
         return text.length() <= MAX_QUOTED
                 ? text

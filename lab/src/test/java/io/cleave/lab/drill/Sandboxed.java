@@ -69,7 +69,8 @@ final class Sandboxed implements InvocationInterceptor, ParameterResolver {
             exitCode = 0;
         } catch (InvocationTargetException | RuntimeException failed) {
             try (PrintWriter out = new PrintWriter(Files.newBufferedWriter(folder.resolve(LogFolders.FINDINGS)))) {
-                (failed instanceof InvocationTargetException ? failed.getCause() : failed).printStackTrace(out);
+                (failed instanceof InvocationTargetException call ? call.getTargetException() : failed)
+                        .printStackTrace(out);
             }
         }
         // This is also what ends the cluster.
