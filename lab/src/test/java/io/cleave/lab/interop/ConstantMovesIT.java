@@ -126,7 +126,7 @@ class ConstantMovesIT {
         int count = Objects.requireNonNull(sent.get(SOURCE)).get();
         Map<Integer, List<Integer>> source = stored(SOURCE, count);
         for (Copier copier : copiers) {
-            List<Integer> copied = stored(copier.target(), count).get(0);
+            List<Integer> copied = stored(copier.target(), count).getOrDefault(0, List.of());
             softly.assertThat(byPartition(copied, source))
                     .as("copied by %s", copier)
                     .isEqualTo(source);
