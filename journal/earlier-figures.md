@@ -64,3 +64,39 @@ Quick-failover had the machine to itself, and the others ran side by side on 16 
   sharing the machine. No append failed, and its group never rebalanced.
 - No healthy node was evicted in these twelve runs.
 - The bounds for [silent machines](silent-machines.md#measured) have been run only on a busy, shared machine.
+
+## A split among 400 nodes, before dd0c27e
+
+[kestrel.yaml](../workloads/kestrel.yaml) has 400 nodes, 4,096 partitions, 2 million topics, and 300,000 appends a second from 1,000 producers. It has two complete runs,
+unchanged, on 50 virtual machines of 8 cores, with the load on 37 more. The nodes had [the options for one core each](../docs/operating/deploying.md#cores). All traffic went through
+tunnels that use the machines' own cores. Both runs read back all 58,036,001 appends.
+
+| | limit | commit 3d26cf2d | commit fd4cf592 |
+| --- | ---: | ---: | ---: |
+| worst second's p99 from the split on, ms | 100 | **297** | **272** |
+| worst latency, ms | 1,000 | 905 | **13,631** |
+| duration of the split, s | 5 | 1.7 | 4.3 |
+| pause in writes, ms | | 47 | 15 |
+| largest child's share of the load | 0.6 | 0.512 | 0.519 |
+| other topics' p99, after over before | 1.2 | 0.90 | 0.32 |
+| server cores, of 400 | | 109 | 120 |
+| healthy nodes evicted, before or after the traffic | | 6 | 3 |
+
+- The hosts took 1.2 of each machine's cores on average, and 4.5 from two machines of the second run. That probably caused its worst latency, since that version moved no partitions off a machine that was slow but still heard.
+  [The journal](runs-at-scale.md#on-the-rebuilt-append-path) has the details.
+- **A later run was worse, and has no verdict,** since one load machine's results were lost. The others read back all their 56 million appends. Its worst second was 96 ms during the split and **4,620 ms** afterwards, and 54 of its 120 seconds were over the limit.
+## Faults among 400 nodes, before dd0c27e
+
+Each workload ran once at full size, with an earlier build than the split above.
+
+| workload | figure | goal | measured |
+| --- | --- | --- | --- |
+| `kestrel-stall-and-loss.yaml` | p99 while the coordinator is frozen for 8 s | unchanged | **385 ms** in one second, and 34 to 49 in the others |
+| | worst latency when the hot machine falls silent in mid-copy | 1.5 s | **2.7 s** |
+| | time until the other topics are back to normal | 3 s | 3 s |
+| `kestrel-power-loss.yaml` | worst latency, when all machines lose power and a quarter are then cut off for 23 s | | 65 s |
+| | time from the end of the cut until latency is normal | 25 s | **not within the 33 s of traffic that were left** |
+| | topics copied twice by the interrupted split | 2,500 | 0 |
+
+Since then, only models of a quarter of the size have been run. There a frozen hot machine cost **2.25 s** in [the latest run](hot-machine-loss.md).
+[The journal](full-restart.md#the-backlog-on-real-machines) has the model of a full restart.

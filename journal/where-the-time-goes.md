@@ -1,0 +1,81 @@
+# Where the time goes
+
+This file gets a table for the main job at full size before each round of speed work, and after each big change. The newest comes first.
+
+## dd0c27e
+
+The measurements are by independent testing, on 2027-01-10, with probes outside the servers that took about 6 cores in all. Each workload ran once, on the same 50 virtual machines of 8 cores, and 37 of 4 cores made the load.
+Every run kept every promise.
+
+These machines were poor. Their hosts kept back 15 to 21% of the servers' CPU, and tunnels for the traffic used 50 to 60 cores more. A bare round trip needed 7 ms from the median machine, and more than 20 ms from the worst tenth.
+The figures can be compared only with each other. `workloads/stolen-cores-1.csv` and `stolen-cores-2.csv` are the recordings of what was kept back.
+
+### The time, beside the limit
+
+| `kestrel.yaml` | limit | 400 nodes | the same load on 50 nodes |
+| --- | ---: | ---: | ---: |
+| **worst second's p99 from the split's command on, ms** | unknown; the target is 100 | **13,566** | **315** |
+| worst second's p99 before it, ms | | 24,379 | 545 |
+| a hot append after the split: typical and slowest 1%, ms | 20 | 44 and 347 | 26 and 213 |
+| another append: typical and slowest 1%, ms | 14 | 27 and 348 | 17 and 247 |
+| the split, s, and its pause, ms | 0.15 | 13.6 and 680 | 1.3 and 26 |
+| the servers' cores | 19 | 125 | 52 |
+| evictions of healthy nodes | 0 | 3 | 0 |
+
+The limits for appends and for cores were measured with a bare replicating server, with 50 owners on the same machines. That server can't avoid a slow machine, so its p99 of 561 ms or more is no limit for the tail.
+The split's limit is counted: three commits of three round trips each, 4 MB of metadata at 100 MB/s, 30 ms of CPU and two log writes. The last column comes from the first 45 s of `kestrel-ramp-50.yaml`, whose hot machine also happened to be calmer.
+
+### The phases
+
+A split has one source, so its phases have no half and no 90%.
+
+| phase of the split among 400 nodes | ended after, s | waited for |
+| --- | ---: | --- |
+| the survey, and the intent | 2.2 | the overloaded source |
+| the copy, and the cutover's commit | 10.4 | the source, at 0.6 s for each log write; 12,073 topics were copied twice |
+| the adoption | 13.4 | the source again |
+
+These come from `kestrel-four-failures.yaml`.
+
+| seconds until | half of the nodes | 90% | the last |
+| --- | ---: | ---: | ---: |
+| **After the hot machine froze:** its 8 nodes were evicted | 1.05 | 1.05 | 1.05 |
+| their logs were closed, and heirs were committed | 1.5 | | 1.9 |
+| their 82 partitions were adopted | 2.1 | 3.0 | 3.7 |
+| **After everything restarted:** a node had started | 7.2 | 12.7 | 20.6 |
+| it had joined | 13.9 | 16.1 | 25.8 |
+| it had replayed its log | 20.2 | 24.5 | 31.9 |
+| it had adopted a partition | 22.7 | 26.2 | 34.4 |
+
+The freeze cost writers up to 8.3 s. Its limit is about 0.4 s: 0.25 s to notice, five round trips and the log's tail. After the restart, waits were normal in 75 s and the longest was 80 s.
+That limit is about 10 s: 5.5 s for eight JVMs to start on eight cores, 1.5 s to elect and replay, and 3 s for the backlog.
+
+### What the machines did
+
+This covers the 24 s of `kestrel.yaml` before the hot machine turned slow.
+
+| use of the 400 cores | cores | stage of a typical ordinary append | ms |
+| --- | ---: | --- | ---: |
+| the Kafka port | 41 | in its client | 2.4 |
+| the nodes' threads | 24 | on the way to its owner and back | 7.5 |
+| bookies | 19 | waiting for the next log write | 7.2 |
+| readers' requests | 14 | on the way to the copies and back | 5.2 |
+| compilers | 11 | the sync | 0.9 |
+| the rest of Cleave | 13 | **in all** | **23** |
+| tunnels, the kernel's workers and the probes | 68 | | |
+| waiting for disks | 11 | | |
+| kept back by the hosts | 60 | | |
+| idle | 139 | | |
+
+During the restart's first 35 s the compilers took 70 to 100 cores and the Kafka port 46 to 81, while the nodes' threads got 5 to 39.
+
+### Why the last were last
+
+1. **A slower machine.** From second 26 the hot owner lost 3.3 of its 8 cores to its host, and stored 42,000 of 45,000 appends a second. Nothing was moved. Its log writes queued for 520 ms where a round trip took 38, and each step of the split queued behind them.
+2. **Waiting for others.** That shortfall of 7% fell on a few writers. The median wait was 1 s, and those on three load machines waited for 15 to 30 s.
+3. **Slower machines again.** Where a host kept back over 2.5 cores, 24 to 41% of appends took over 100 ms. Elsewhere 1 to 4% did. Which machines were slow changed within minutes.
+4. **More work.** After the freeze and after the restart, one heir had the whole hot partition and its backlog. That made the restart's last 20 s.
+
+### What follows from it
+
+The worst second is a tail and a matter of coordination, and not a lack of CPU. So the order of work is a change of owner that needs nothing from the old one, then moving load and going round slow machines unasked, and only then the cost of an append.
