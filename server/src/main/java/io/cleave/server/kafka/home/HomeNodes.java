@@ -8,7 +8,6 @@ import io.cleave.core.Bugs;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.ring.Address;
-import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Table;
@@ -182,7 +181,7 @@ public final class HomeNodes implements AutoCloseable {
     /** By rendezvous hashing, so that a node that comes or goes changes only its own share of homes. */
     private static List<Member> candidates(Table table, long place) {
         return table.members().stream()
-                .filter(member -> member.live() && member.info().newestFormatLevel() >= FormatLevel.FIFTH)
+                .filter(Member::live)
                 .sorted(Comparator.comparing(Member::draining)
                         .thenComparingLong(member ->
                                 Hashing.murmur3_128(member.id()).hashLong(place).asLong()))
@@ -252,12 +251,9 @@ public final class HomeNodes implements AutoCloseable {
                 : inner.toDial(node).thenCompose(this::connectsTo);
     }
 
-    /** An earlier build would agree without having tried. */
     private CompletableFuture<Boolean> routesTo(Member other, int node) {
-        return other.info().newestFormatLevel() < FormatLevel.SIXTH
-                ? CompletableFuture.completedFuture(false)
-                : calls.ask(other, id -> new Directory.WillYouRoute(id, 0, node), TIMEOUT)
-                        .thenApply(answer -> answer.orElse(false));
+        return calls.ask(other, id -> new Directory.WillYouRoute(id, 0, node), TIMEOUT)
+                .thenApply(answer -> answer.orElse(false));
     }
 
     private CompletableFuture<Boolean> wouldRouteTo(int node) {

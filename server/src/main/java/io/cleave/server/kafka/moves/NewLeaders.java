@@ -7,7 +7,6 @@ import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
-import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Partition;
@@ -142,7 +141,6 @@ public final class NewLeaders {
                 .entrySet()
                 .stream()
                 .flatMap(ofNode -> Stream.ofNullable(tables.get().member(ofNode.getKey()))
-                        .filter(node -> node.info().newestFormatLevel() >= FormatLevel.SIXTH)
                         .map(node -> ask.apply(node, ofNode.getValue())))
                 .limit(NODES_ASKED)
                 .toList();
