@@ -17,6 +17,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
 
 /** One version of the table and the moves that led to it, as one incarnation sees them. Thread-safe. */
 final class Places {
+    private static final Partition NOBODYS = new Partition(0, HashRange.ALL, Incarnation.NONE, 0, List.of());
+
     final Table table;
     final Incarnation self;
     final long madeAtNanos;
@@ -58,7 +60,7 @@ final class Places {
     }
 
     private Place find(long hash) {
-        Partition partition = table.partitionOf(hash);
+        Partition partition = table.version() == 0 ? NOBODYS : table.partitionOf(hash);
         HashRange range = partition.range();
         List<Move> history = new ArrayList<>();
         List<Incarnation> owners = new ArrayList<>(List.of(partition.owner()));
@@ -74,7 +76,7 @@ final class Places {
             range = narrowed(range, coming, hash);
             isExpected |= coming.contains(hash);
         }
-        int own = owners.indexOf(self);
+        int own = self.equals(Incarnation.NONE) ? -1 : owners.indexOf(self);
         if (own < 0) {
             return new Place(range, partition, false, isExpected, null, null, List.of());
         }
