@@ -65,7 +65,9 @@ class ConstantMovesIT {
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
         Needs.interop();
         var spec = ClusterSpec.ofNodes(NODES).withStoreMembers(1).withPartitions(NODES);
-        stock = new Stock(LocalCluster.start(folder.resolve("cluster"), spec.with(Setting.NODE_TIMEOUT, "10m")));
+        // No fault is coming. Such a timeout makes a new lease holder wait for six graces before it sees a node off.
+        spec = spec.with(Setting.NODE_TIMEOUT, "10m").with(Setting.GRACE, "3s");
+        stock = new Stock(LocalCluster.start(folder.resolve("cluster"), spec));
         admin = stock.admin();
     }
 

@@ -249,6 +249,9 @@ class WireIT {
     @Test
     void aRefusedFetchNamesTheNewOwner() throws IOException {
         try (RawClient client = RawClient.toOwner(stock, "followed")) {
+            client.call(
+                    new ApiVersionsRequestData().setClientSoftwareName("apache-kafka-java"),
+                    new ApiVersionsResponseData());
             assertThat(client.produce(append("followed"))).isEqualTo(Errors.NONE);
             var question = new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName("followed")));
             var topic = client.call(question, new MetadataResponseData(), 12)
