@@ -251,6 +251,8 @@ final class ControlMapper {
                 .setFailedReads(copyProgress.failedReads())
                 .setLackingBytes(copyProgress.lackingBytes())
                 .setFailure(copyProgress.failure())
+                .setAwaitsSeal(copyProgress.awaitsSeal())
+                .setServing(copyProgress.serving())
                 .build();
     }
 
@@ -262,7 +264,9 @@ final class ControlMapper {
                 proto.getCaughtUp(),
                 proto.getFailedReads(),
                 proto.getLackingBytes(),
-                proto.getFailure());
+                proto.getFailure(),
+                proto.getAwaitsSeal(),
+                proto.getServing());
     }
 
     private static ControlProto.Leaving toProto(Control.Leaving leaving) {

@@ -153,6 +153,8 @@ final class MessageMapper {
             proto.setChunk(toProto(chunk));
         } else if (handover instanceof Handover.Pull pull) {
             proto.setPull(toProto(pull));
+        } else if (handover instanceof Handover.Reached reached) {
+            proto.setReached(toProto(reached));
         } else {
             throw new IllegalArgumentException("no format for " + handover.getClass());
         }
@@ -163,6 +165,7 @@ final class MessageMapper {
         return switch (proto.getKindCase()) {
             case CHUNK -> fromProto(proto.getChunk());
             case PULL -> fromProto(proto.getPull());
+            case REACHED -> fromProto(proto.getReached());
             case KIND_NOT_SET -> throw new UnknownCaseException("handover message");
         };
     }
@@ -176,12 +179,7 @@ final class MessageMapper {
                 .setTopics(ByteString.copyFrom(chunk.topics()))
                 .setChanges(ByteString.copyFrom(chunk.changes()))
                 .setRecordedForNanos(chunk.recordedForNanos())
-                .addAllTrimmedLogs(chunk.starts().trimmed().stream()
-                        .map(start -> MessageProto.LogStart.newBuilder()
-                                .setLogId(start.logId())
-                                .setFirstKept(start.firstKept())
-                                .build())
-                        .toList())
+                .addAllTrimmedLogs(trimmedOf(chunk.starts()))
                 .addAllRemovedLogs(chunk.starts().removed())
                 .setStartsInDoubt(chunk.starts().inDoubt())
                 .build();
@@ -194,14 +192,44 @@ final class MessageMapper {
                 proto.getStamp(),
                 proto.getCount(),
                 proto.getTopics().toByteArray(),
-                new KnownStarts(
-                        proto.getTrimmedLogsList().stream()
-                                .map(start -> new KnownStarts.Start(start.getLogId(), start.getFirstKept()))
-                                .toList(),
-                        List.copyOf(proto.getRemovedLogsList()),
-                        proto.getStartsInDoubt()),
+                startsOf(proto.getTrimmedLogsList(), proto.getRemovedLogsList(), proto.getStartsInDoubt()),
                 proto.getChanges().toByteArray(),
                 proto.getRecordedForNanos());
+    }
+
+    private static MessageProto.Reached toProto(Handover.Reached reached) {
+        return MessageProto.Reached.newBuilder()
+                .setId(reached.id())
+                .setEntries(reached.entries())
+                .addAllTrimmedLogs(trimmedOf(reached.starts()))
+                .addAllRemovedLogs(reached.starts().removed())
+                .setStartsInDoubt(reached.starts().inDoubt())
+                .build();
+    }
+
+    private static Handover.Reached fromProto(MessageProto.Reached proto) {
+        return new Handover.Reached(
+                proto.getId(),
+                proto.getEntries(),
+                startsOf(proto.getTrimmedLogsList(), proto.getRemovedLogsList(), proto.getStartsInDoubt()));
+    }
+
+    private static List<MessageProto.LogStart> trimmedOf(KnownStarts starts) {
+        return starts.trimmed().stream()
+                .map(start -> MessageProto.LogStart.newBuilder()
+                        .setLogId(start.logId())
+                        .setFirstKept(start.firstKept())
+                        .build())
+                .toList();
+    }
+
+    private static KnownStarts startsOf(List<MessageProto.LogStart> trimmed, List<Long> removed, boolean inDoubt) {
+        return new KnownStarts(
+                trimmed.stream()
+                        .map(start -> new KnownStarts.Start(start.getLogId(), start.getFirstKept()))
+                        .toList(),
+                List.copyOf(removed),
+                inDoubt);
     }
 
     private static MessageProto.Pull toProto(Handover.Pull pull) {

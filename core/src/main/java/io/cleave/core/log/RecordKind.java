@@ -56,7 +56,9 @@ public enum RecordKind {
     AMENDED(46, FormatLevel.FIFTH),
 
     /** A node of a topic's index that was written before it was full, to save memory. Its later children may have lower levels. */
-    EARLY_INDEX(47, FormatLevel.SIXTH);
+    EARLY_INDEX(47, FormatLevel.SIXTH),
+    /** From here on the log has a range's changes, which apply to what another log leaves of it. Or a reminder of that. */
+    CONTINUE(48, FormatLevel.SEVENTH);
 
     private static final @Nullable RecordKind[] BY_CODE = new RecordKind[256];
 

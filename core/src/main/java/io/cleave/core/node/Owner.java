@@ -148,9 +148,9 @@ public final class Owner implements Logs.Listener {
         names = new NameScanner(state, environment, groups, 4 * settings.chunkTopics());
         source = new HandoverSource(state, environment);
         replayCache = new ReplayCache(environment, this::rangesToReplay, this::roomToInherit);
-        follower = new LogFollower(state, environment, replayCache);
+        follower = new LogFollower(state, environment, replayCache, settings.continuesLogs());
         destination = new HandoverDestination(
-                state, environment, checkpointer, replayCache, settings.chunkTopics(), totals.handOvers());
+                state, environment, checkpointer, replayCache, settings, totals.handOvers());
         loads = new LoadReporter(state, environment.clock().nanos());
     }
 
@@ -177,7 +177,7 @@ public final class Owner implements Logs.Listener {
         if (message instanceof Handover.Pull pull) {
             source.receive(from, pull);
         } else {
-            destination.receive((Handover.Chunk) message);
+            destination.receive(message);
         }
     }
 
@@ -311,7 +311,7 @@ public final class Owner implements Logs.Listener {
     }
 
     boolean isTaking() {
-        return !state.stages.isEmpty();
+        return destination.isTaking();
     }
 
     boolean isDeposed() {

@@ -81,6 +81,8 @@ public sealed interface Control extends Message {
      * @param failedReads for an heir, how often it has failed to read the logs that it still needs
      * @param lackingBytes about what the partition takes, if its heir has found that it has no memory for it
      * @param failure why an heir's last read of a log that it still needs has failed, or nothing
+     * @param awaitsSeal whether a new owner has read its source's log, and lacks only that one's seal
+     * @param serving whether it serves already, and is rewriting the partition's topics
      */
     record CopyProgress(
             long partition,
@@ -89,7 +91,14 @@ public sealed interface Control extends Message {
             boolean caughtUp,
             long failedReads,
             long lackingBytes,
-            String failure) {
+            String failure,
+            boolean awaitsSeal,
+            boolean serving) {
+        public CopyProgress(
+                long partition, long copied, long steps, boolean caughtUp, long failedReads, long lackingBytes, String failure) {
+            this(partition, copied, steps, caughtUp, failedReads, lackingBytes, failure, false, false);
+        }
+
         public CopyProgress(
                 long partition, long copied, long steps, boolean caughtUp, long failedReads, long lackingBytes) {
             this(partition, copied, steps, caughtUp, failedReads, lackingBytes, "");

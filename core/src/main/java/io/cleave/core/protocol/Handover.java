@@ -11,6 +11,7 @@ public sealed interface Handover extends Message {
     /**
      * Asks for the topics in {@code range}, in hash order, that changed at or after the stamp {@code since}.
      *
+     * @param limit the most topics to send. If it is 0, the answer is {@link Reached}
      * @param seal whether the source must first stop admitting the partition for good
      * @param destinationNanos the destination's monotonic clock, from which the source makes a {@link Relayed.Ticket} for its clients
      */
@@ -25,6 +26,13 @@ public sealed interface Handover extends Message {
             boolean seal,
             long destinationNanos)
             implements Handover {}
+
+    /**
+     * The answer to a pull for no topics: all that the source had done by then is in so many durable entries of its log.
+     *
+     * @param starts empty, unless the pull asked for a seal
+     */
+    record Reached(long id, long entries, KnownStarts starts) implements Handover {}
 
     /**
      * Sent only once everything in it is durable in the source's log.

@@ -58,7 +58,7 @@ public final class Cluster {
     private Cluster(World world, ClusterShape shape, Function<Cluster, LogLayer> logLayer, boolean verifiesStore) {
         this.verifiesStore = verifiesStore;
         this.world = world;
-        this.shape = shape;
+        this.shape = Boolean.getBoolean("sim.continuing") ? shape.continuingLogs() : shape;
         wire = new SimulatedNetwork(world);
         store = new FakeStore(world, wire);
         stores = new Stores(this);

@@ -39,6 +39,20 @@ public record ClusterShape(
                 nodes, machines, coordinators, partitions, topics, gossipDelay, limits, patience, level);
     }
 
+    /** Its nodes take partitions from logs, and serve them before they have rewritten them. */
+    ClusterShape continuingLogs() {
+        return new ClusterShape(
+                nodes,
+                machines,
+                coordinators,
+                partitions,
+                topics,
+                gossipDelay,
+                limits.continuingLogs(true),
+                patience.followingFrom(1),
+                formatLevel);
+    }
+
     static final Duration CHECKPOINT_AGE = Duration.ofSeconds(3);
 
     /** For scripted scenarios. */

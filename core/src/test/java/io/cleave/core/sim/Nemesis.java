@@ -29,6 +29,9 @@ public final class Nemesis {
     private static final List<ProtocolStep> HOUNDED =
             List.copyOf(EnumSet.range(ProtocolStep.PROGRESS_RECORDED, ProtocolStep.INHERITED));
 
+    private static final List<ProtocolStep> WHILE_CONTINUING =
+            List.copyOf(EnumSet.range(ProtocolStep.SEALED, ProtocolStep.CONTINUED_AGAIN));
+
     private final Cluster cluster;
     private final World world;
     private final List<Fault> faults = new ArrayList<>(List.of(Fault.CRASH));
@@ -47,6 +50,10 @@ public final class Nemesis {
         // A cluster with everything broken at once only waits. It is while it is recovering that it can go wrong.
         mostAtOnce = (int) world.between(1, 8);
         repeat(gap);
+        while (cluster.shape.limits().continuesLogs() && world.chance(0.5)) {
+            // One new owner after another dies before it has rewritten what it serves.
+            hound(world.any(WHILE_CONTINUING), world.chance(0.7) ? Fault.KILL : world.any(faults), world.random.nextDouble(0.2, 0.9));
+        }
         while (world.chance(0.5)) {
             hound(
                     world.any(HOUNDED),
@@ -146,7 +153,7 @@ public final class Nemesis {
                 if (world.chance(0.25)) {
                     strikeOneOf(cluster.hosts());
                 } else {
-                    aimAt(world.any(List.of(ProtocolStep.values())));
+                    aimAt(world.any(ProtocolStep.of(cluster.shape)));
                 }
                 repeat(gap);
             }

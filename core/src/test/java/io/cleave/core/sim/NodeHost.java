@@ -216,6 +216,7 @@ public final class NodeHost extends FollowingHost {
 
     private void log(String line) {
         logged.add(line);
+        cluster.moments.logged(this, line);
         world.trace(() -> this + ": " + line);
     }
 }

@@ -61,6 +61,14 @@ final class ProtocolSteps {
         });
     }
 
+    void logged(Host host, String line) {
+        if (line.startsWith("serves partition")) {
+            announce(ProtocolStep.SERVING, List.of(host));
+        } else if (line.startsWith("continues partition")) {
+            announce(ProtocolStep.CONTINUED_AGAIN, List.of(host));
+        }
+    }
+
     private void noticeEarlyEviction(Commit commit) {
         List<Host> evicted = commit.changes().stream()
                 .flatMap(change -> change instanceof Change.PutMember put ? Stream.of(put.member()) : Stream.empty())
@@ -68,6 +76,9 @@ final class ProtocolSteps {
                 .toList();
         if (commit.why().contains("it is hot")) {
             announce(ProtocolStep.HOT_NODE_EVICTED, evicted);
+        }
+        if (commit.why().contains("it hasn't sealed")) {
+            announce(ProtocolStep.SOURCE_FENCED, evicted);
         }
         if (commit.why().contains("its machine has been silent")) {
             announce(ProtocolStep.MACHINE_EVICTED, evicted);
@@ -116,6 +127,8 @@ final class ProtocolSteps {
         } else if (message instanceof Handover.Chunk chunk) {
             boolean last = seals.contains(new Ask(packet.to(), chunk.id()));
             announce(last ? ProtocolStep.LAST_CHUNK_SENT : ProtocolStep.CHUNK_SENT, ends(packet));
+        } else if (message instanceof Handover.Reached reached && seals.contains(new Ask(packet.to(), reached.id()))) {
+            announce(ProtocolStep.SEALED, ends(packet));
         } else if (message instanceof Control.Suspected warning) {
             announce(
                     ProtocolStep.SUSPECTED,
@@ -126,6 +139,9 @@ final class ProtocolSteps {
             if (!beat.following().equals(Incarnation.NONE)) {
                 announce(
                         ProtocolStep.FOLLOWING, List.of(cluster.hostOf(beat.following()), cluster.hostOf(beat.from())));
+            }
+            if (beat.copies().stream().anyMatch(Control.CopyProgress::serving)) {
+                announce(ProtocolStep.REWRITING, List.of(cluster.hostOf(beat.from())));
             }
             if (!beat.adoptions().isEmpty()) {
                 announce(ProtocolStep.ADOPTED, List.of(cluster.hostOf(beat.from())));

@@ -1,5 +1,6 @@
 package io.cleave.core.sim;
 
+import java.util.function.UnaryOperator;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 
@@ -24,8 +25,13 @@ final class Simulation {
 
     /** @param foundedAt the format level. If it is an earlier one, the operator raises it at some point among the faults. */
     static Reach run(long seed, int foundedAt, @Nullable Consumer<String> trace) {
+        return run(seed, shape -> shape.foundedAt(foundedAt), trace);
+    }
+
+    static Reach run(long seed, UnaryOperator<ClusterShape> adapt, @Nullable Consumer<String> trace) {
         World world = new World(seed, trace);
-        ClusterShape shape = ClusterShape.draw(world).foundedAt(foundedAt);
+        ClusterShape shape = adapt.apply(ClusterShape.draw(world));
+        int foundedAt = shape.formatLevel();
         BackgroundFaults background = BackgroundFaults.draw(world);
         world.trace(() -> shape + " " + background);
         Cluster cluster = new Cluster(world, shape);

@@ -21,7 +21,21 @@ class SimulationTest {
                 (seed, trace) -> tally.add(Simulation.run(seed, trace)));
         System.out.println(tally);
         if (!Seeds.isReplay()) {
-            assertThat(tally.seedsReaching).containsOnlyKeys(ProtocolStep.values());
+            assertThat(tally.seedsReaching).containsOnlyKeys(ProtocolStep.of(ClusterShape.plain()));
+        }
+    }
+
+    /** A tenth of the clusters begin at the level before, and so change their way among the faults. */
+    @Test
+    void continuingLogsKeepsEveryPromise() throws IOException {
+        Tally tally = new Tally();
+        Seeds.runAll(2_000, "mvn -pl core test -Dtest=SimulationTest#continuing*", (seed, trace) -> {
+            int level = seed % 10 == 0 ? FormatLevel.SIXTH : FormatLevel.newest();
+            tally.add(Simulation.run(seed, shape -> shape.continuingLogs().foundedAt(level), trace));
+        });
+        System.out.println(tally);
+        if (!Seeds.isReplay()) {
+            assertThat(tally.seedsReaching.keySet()).containsAll(ProtocolStep.of(ClusterShape.plain().continuingLogs()));
         }
     }
 

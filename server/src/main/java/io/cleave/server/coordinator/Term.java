@@ -1,5 +1,6 @@
 package io.cleave.server.coordinator;
 
+import io.cleave.server.config.Continuing;
 import io.cleave.common.SystemClock;
 import io.cleave.core.Bugs;
 import io.cleave.core.coordinator.Coordinator;
@@ -285,7 +286,8 @@ final class Term implements AutoCloseable {
                 config.duration(Setting.SPLIT_DEADLINE),
                 config.number(Setting.FOUNDING_NODES),
                 config.number(Setting.HOT_ABOVE),
-                config.number(Setting.FOLLOW_ABOVE));
+                config.number(Setting.FOLLOW_ABOVE),
+                Continuing.FOLLOW_TOPICS);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.cleave.server.node;
 
+import io.cleave.server.config.Continuing;
 import io.cleave.common.SystemClock;
 import io.cleave.core.Invariant;
 import io.cleave.core.lifecycle.PartitionDriver;
@@ -120,6 +121,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
                 new KafkaBatchFormat());
         NodeSettings settings = NodeSettings.of(config.duration(Setting.LOG_LINGER), Retention.DEFAULT.grain())
                 .withMemory(TopicMemory.ofHeap(Runtime.getRuntime().maxMemory()))
+                .continuingLogs(Continuing.IS_ON)
                 .withRelayAbove(relayAbove(config))
                 .withRelayBytes(Limits.ofThisMachine(config.flag(Setting.SMALL)).relayedRequestBytes());
         node = new Node(info, settings, environment);
@@ -194,7 +196,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
     private static void warmUp() {
         try {
             new MachineCpu().awaitSpare(MAX_WARMUP_DELAY);
-            Invariant.check(JitWarmup.play(), "the warm-up's split lost an append");
+            Invariant.check(JitWarmup.play(Continuing.IS_ON), "the warm-up's split lost an append");
         } catch (InterruptedException closing) {
             Thread.currentThread().interrupt();
         }

@@ -78,6 +78,7 @@ public final class PendingRequests {
     private final FailureDetector failureDetector;
     private final PartitionLoads loads;
     private final LoadSurveys surveys;
+    private final boolean prefersFollowers;
     private final Membership membership;
     private final FormatUpgrade formats;
     private final OwnerPoll poll;
@@ -90,7 +91,9 @@ public final class PendingRequests {
             LoadSurveys surveys,
             FormatUpgrade formats,
             Membership membership,
-            Network network) {
+            Network network,
+            boolean prefersFollowers) {
+        this.prefersFollowers = prefersFollowers;
         poll = new OwnerPoll(time, network);
         this.membership = membership;
         this.formats = formats;
@@ -302,7 +305,7 @@ public final class PendingRequests {
                 .orElseThrow(() -> RefusedException.notYet(
                         "partition %d isn't being served just now; 'cleave status' says why".formatted(parent.id())));
         OperatorAnswer.OfSplit plan =
-                new SplitPlanner(request, parent, index, failureDetector, loads).plan(survey, draft.wallMillis());
+                new SplitPlanner(request, parent, index, failureDetector, loads, prefersFollowers).plan(survey, draft.wallMillis());
         if (!request.dryRun()) {
             Split split = plan.split();
             inTheWay.forEach(move -> draft.put(SplitEdits.ended(

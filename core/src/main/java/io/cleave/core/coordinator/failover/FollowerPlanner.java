@@ -1,5 +1,10 @@
 package io.cleave.core.coordinator.failover;
 
+import java.util.Objects;
+import java.util.LinkedHashMap;
+import java.util.function.Predicate;
+import java.util.Comparator;
+import java.util.Optional;
 import io.cleave.core.coordinator.membership.FailureDetector;
 import io.cleave.core.coordinator.membership.Placement;
 import io.cleave.core.coordinator.state.CoordinatorSettings;
@@ -25,6 +30,9 @@ import java.util.stream.Stream;
  * Gives each very busy node a follower: a quiet node on another machine that replays its log as it is written, and that
  * {@link HeirPlanner} then prefers as its heir. Followers say in their heartbeats whom they follow, so a new lease holder finds
  * them in place. Where all nodes are busy there are none, and a dead node's load is shared out instead.
+ *
+ * <p>If {@link CoordinatorSettings#followTopics} is set, each node with that many topics has a follower however busy the others are,
+ * since replaying it would take long. If it is very busy too, it has up to three quiet ones, to which it can be split at once.
  */
 public final class FollowerPlanner {
     private static final long INTERVAL_MS = 1000;
@@ -32,14 +40,42 @@ public final class FollowerPlanner {
     /** A follower must have room for the writer's load on top of its own. */
     private static final double MAX_SHARE_OF_WRITERS_RATE = 0.25;
 
+    private static final int MOST_FOLLOWERS = 3;
+
+    /** A writer keeps its followers until it is below this share of what earned them. */
+    private static final double KEPT_DOWN_TO = 0.5;
+
+    /** Who follows whom. */
+    private static final class Followers {
+        final Map<Member, Incarnation> writers = new LinkedHashMap<>();
+        private final Map<Incarnation, Integer> counts = new HashMap<>();
+
+        void put(Incarnation writer, Member follower) {
+            writers.put(follower, writer);
+            counts.merge(writer, 1, Integer::sum);
+        }
+
+        /** Returns whom it followed. */
+        Incarnation remove(Member follower) {
+            Incarnation writer = Objects.requireNonNull(writers.remove(follower));
+            counts.merge(writer, -1, Integer::sum);
+            return writer;
+        }
+
+        int countOf(Incarnation writer) {
+            return counts.getOrDefault(writer, 0);
+        }
+    }
+
     private final int followAbove;
+    private final int followTopics;
     private final TermClock time;
     private final FailureDetector failureDetector;
     private final PartitionLoads loads;
     private final Network network;
 
     /** As of the last round. A node that has only just become busy has a hand-over or a backlog to finish first. */
-    private Set<Incarnation> busyBefore = Set.of();
+    private Set<Incarnation> wantingBefore = Set.of();
 
     private long plannedAt;
 
@@ -50,6 +86,7 @@ public final class FollowerPlanner {
             PartitionLoads loads,
             Network network) {
         followAbove = settings.followAbove();
+        followTopics = settings.followTopics();
         this.time = time;
         this.failureDetector = failureDetector;
         this.loads = loads;
@@ -57,42 +94,83 @@ public final class FollowerPlanner {
     }
 
     public void tick(TableIndex index) {
-        if (followAbove == 0 || failureDetector.inGrace() || time.since(plannedAt) < INTERVAL_MS) {
+        if ((followAbove == 0 && followTopics == 0) || failureDetector.inGrace() || time.since(plannedAt) < INTERVAL_MS) {
             return;
         }
         plannedAt = time.now();
         Placement placement = new Placement(index, failureDetector, loads);
-        Map<Incarnation, Member> followers = review(index, placement);
-        List<Incarnation> busy = index.table().members().stream()
+        Followers followers = review(index, placement);
+        List<Incarnation> wanting = index.table().members().stream()
                 .map(Member::incarnation)
-                .filter(node -> failureDetector.isFit(node) && rateOf(node, index) >= followAbove)
+                .filter(node -> failureDetector.isFit(node) && (isBusy(node, 1, index) || isLarge(node, 1, index)))
                 .toList();
         double highestRate =
-                busy.stream().mapToDouble(writer -> rateOf(writer, index)).max().orElse(0);
+                wanting.stream().mapToDouble(writer -> rateOf(writer, index)).max().orElse(0);
         // Worked out once, or a cluster whose nodes are all busy would cost a look at every pair of them.
-        List<Member> quiet = (busy.isEmpty() ? Stream.<Member>empty() : placement.roomiestFirst().stream())
-                .filter(member -> rateOf(member.incarnation(), index) <= MAX_SHARE_OF_WRITERS_RATE * highestRate)
+        List<Member> free = (wanting.isEmpty() ? Stream.<Member>empty() : placement.roomiestFirst().stream())
+                .filter(member -> followTopics > 0
+                        || rateOf(member.incarnation(), index) <= MAX_SHARE_OF_WRITERS_RATE * highestRate)
                 .collect(Collectors.toCollection(ArrayList::new));
-        quiet.removeAll(Set.copyOf(followers.values()));
-        for (Incarnation writer : busy) {
-            if (busyBefore.contains(writer) && !followers.containsKey(writer)) {
-                quiet.stream()
-                        .filter(member ->
-                                hasLongBeenQuieter(member, writer, index) && suits(member, writer, index, placement))
+        free.removeAll(followers.writers.keySet());
+        List<Incarnation> due = wanting.stream().filter(wantingBefore::contains).toList();
+        for (Incarnation writer : due) {
+            if (followers.countOf(writer) == 0) {
+                boolean isLarge = isLarge(writer, 1, index);
+                Predicate<Member> suits = member ->
+                        suits(member, writer, index, placement) && (isLarge || isQuiet(member, writer, index));
+                free.stream()
+                        .filter(suits)
                         .findFirst()
-                        .ifPresent(member -> {
-                            quiet.remove(member);
-                            followers.put(writer, member);
-                            order(member, writer, index);
-                        });
+                        .or(() -> isLarge ? takeFromAnother(writer, suits, free, followers, index, placement) : Optional.empty())
+                        .ifPresent(member -> assign(member, writer, free, followers, index));
             }
         }
-        busyBefore = Set.copyOf(busy);
+        for (Incarnation writer : due) {
+            if (followers.countOf(writer) < MOST_FOLLOWERS && isBusy(writer, 1, index) && isLarge(writer, 1, index)) {
+                free.stream()
+                        .filter(member -> isQuiet(member, writer, index) && suits(member, writer, index, placement))
+                        .findFirst()
+                        .ifPresent(member -> assign(member, writer, free, followers, index));
+            }
+        }
+        wantingBefore = Set.copyOf(wanting);
+    }
+
+    private void assign(
+            Member follower,
+            Incarnation writer,
+            List<Member> free,
+            Followers followers,
+            TableIndex index) {
+        free.remove(follower);
+        followers.put(writer, follower);
+        order(follower, writer, index);
+    }
+
+    /** From a writer that has several. Or from one that a free node can follow instead, since that may be this writer itself. */
+    private Optional<Member> takeFromAnother(
+            Incarnation writer,
+            Predicate<Member> suits,
+            List<Member> free,
+            Followers followers,
+            TableIndex index,
+            Placement placement) {
+        Member itself = index.memberOf(writer);
+        Optional<Member> taken = followers.writers.entrySet().stream()
+                .filter(each -> failureDetector.isFit(each.getValue()) && suits.test(each.getKey()))
+                .filter(each -> followers.countOf(each.getValue()) > 1
+                        || (free.contains(itself) && suits(itself, each.getValue(), index, placement)))
+                .max(Comparator.comparingInt(each -> followers.countOf(each.getValue())))
+                .map(Map.Entry::getKey);
+        taken.map(followers::remove)
+                .filter(left -> followers.countOf(left) == 0)
+                .ifPresent(left -> assign(itself, left, free, followers, index));
+        return taken;
     }
 
     /** Renews the orders that still make sense, cancels the others, and returns the followers that remain, by writer. */
-    private Map<Incarnation, Member> review(TableIndex index, Placement placement) {
-        Map<Incarnation, Member> followers = new HashMap<>();
+    private Followers review(TableIndex index, Placement placement) {
+        Followers followers = new Followers();
         for (Member member : index.table().members()) {
             Incarnation writer = failureDetector.followedBy(member.incarnation());
             if (writer.equals(Incarnation.NONE) || !failureDetector.isFit(member.incarnation())) {
@@ -101,8 +179,7 @@ public final class FollowerPlanner {
             if (!failureDetector.isHeard(writer)) {
                 // It may be about to inherit, and the HeirPlanner tells it what.
                 followers.put(writer, member);
-            } else if (!followers.containsKey(writer)
-                    && rateOf(writer, index) >= followAbove / 2.0
+            } else if (isStillWanted(member, writer, followers.countOf(writer), index)
                     && suits(member, writer, index, placement)) {
                 followers.put(writer, member);
                 order(member, writer, index);
@@ -111,6 +188,34 @@ public final class FollowerPlanner {
             }
         }
         return followers;
+    }
+
+    private boolean isStillWanted(Member follower, Incarnation writer, int others, TableIndex index) {
+        boolean isLarge = isLarge(writer, KEPT_DOWN_TO, index);
+        return (isLarge && others == 0)
+                || (others < (isLarge ? MOST_FOLLOWERS : 1)
+                        && isBusy(writer, KEPT_DOWN_TO, index)
+                        && hasRoomForLoad(follower, writer, index));
+    }
+
+    private boolean isBusy(Incarnation writer, double shareOfLeast, TableIndex index) {
+        return followAbove > 0 && rateOf(writer, index) >= shareOfLeast * followAbove;
+    }
+
+    private boolean isLarge(Incarnation writer, double shareOfLeast, TableIndex index) {
+        return followTopics > 0
+                && index.ownedBy(writer).stream()
+                                .mapToLong(partition -> loads.of(partition).topics())
+                                .sum()
+                        >= shareOfLeast * followTopics;
+    }
+
+    private boolean isQuiet(Member follower, Incarnation writer, TableIndex index) {
+        return hasRoomForLoad(follower, writer, index) && hasLongBeenQuieter(follower, writer, index);
+    }
+
+    private boolean hasRoomForLoad(Member follower, Incarnation writer, TableIndex index) {
+        return rateOf(follower.incarnation(), index) <= MAX_SHARE_OF_WRITERS_RATE * rateOf(writer, index);
     }
 
     /** For a second, a node that has stalled looks quiet and one that catches up looks busy. A replay is the last thing they need. */
@@ -127,12 +232,11 @@ public final class FollowerPlanner {
                 index.ownedBy(writer).stream().mapToLong(loads::heapBytesOf).sum();
         return !failureDetector.mayFailTogether(follower.incarnation(), writer)
                 && !failureDetector.isRetiring(follower)
-                && rateOf(follower.incarnation(), index) <= MAX_SHARE_OF_WRITERS_RATE * rateOf(writer, index)
                 && placement.hasRoom(follower, heapBytes)
-                && index.openSplits().stream()
+                && (followTopics > 0 || index.openSplits().stream()
                         .filter(split -> split.kind() != Split.Kind.REBALANCE)
                         .flatMap(split -> split.moving().stream())
-                        .noneMatch(child -> child.destination().equals(follower.incarnation()));
+                        .noneMatch(child -> child.destination().equals(follower.incarnation())));
     }
 
     private void order(Member follower, Incarnation writer, TableIndex index) {

@@ -111,11 +111,11 @@ public final class HeirPlanner {
         if (failureDetector.isFit(self.incarnation()) && !self.draining()) {
             long bytes =
                     index.ownedBy(dead).stream().mapToLong(loads::heapBytesOf).sum();
-            Member heir = followerAmong(index.table().members(), dead)
+            Member heir = followersAmong(index.table().members(), dead)
                     .filter(follower -> !failureDetector.isRetiring(follower)
                             && !failureDetector.lacksStore(follower.incarnation())
                             && placement.hasRoomWithReserve(follower, bytes))
-                    .orElse(self);
+                    .findFirst().orElse(self);
             return share(dead, List.of(heir), Map.of(), index, placement);
         }
         Map<Long, Member> planned = new HashMap<>(warned.getOrDefault(dead, Map.of()));
@@ -162,15 +162,15 @@ public final class HeirPlanner {
 
     /** Any other heir would have the whole replay before it. */
     private List<Member> followerOr(List<Member> candidates, Incarnation writer) {
-        return followerAmong(candidates, writer).map(List::of).orElse(candidates);
+        List<Member> followers = followersAmong(candidates, writer).toList();
+        return followers.isEmpty() ? candidates : followers;
     }
 
-    private Optional<Member> followerAmong(List<Member> candidates, Incarnation writer) {
+    private Stream<Member> followersAmong(List<Member> candidates, Incarnation writer) {
         return candidates.stream()
                 .filter(member ->
                         failureDetector.followedBy(member.incarnation()).equals(writer))
-                .filter(member -> failureDetector.isFit(member.incarnation()))
-                .findFirst();
+                .filter(member -> failureDetector.isFit(member.incarnation()));
     }
 
     /** The answer is of no interest. Asking connects us to the log's bookies, and loads the code that talks to them. */
@@ -212,7 +212,9 @@ public final class HeirPlanner {
         if (!heirs.isEmpty()) {
             for (Partition partition : heaviestFirst) {
                 long bytes = loads.heapBytesOf(partition);
+                // A follower is worth more than the split that its child would have to leave.
                 Predicate<Member> apart = apartFromHandOver(partition, index)
+                        .or(member -> failureDetector.followedBy(member.incarnation()).equals(dead) && heirs.contains(member) && !partition.isGivenBy(member.incarnation()))
                         .and(member -> !failureDetector.gotStuckOn(partition, member.id()));
                 // Its own node has held it before, so needs no margin for a wrong guess. A hot suspect and its
                 // neighbours still count as fit, but have enough to do without reading its log.

@@ -59,6 +59,8 @@ public final class AdoptionTracker {
         long steppedAtMs;
         long adoptedAt;
         long withoutStoreMs;
+        long withoutSealMs;
+        boolean awaitsSeal;
         long failedReads;
         boolean lacksMemory;
         String failure = "";
@@ -75,6 +77,7 @@ public final class AdoptionTracker {
 
     private final long deadlineMs;
     private final long cutOffMs;
+    private final long sealMs;
     private final long failingReadsMs;
     private final TermClock time;
     private final FailureDetector failureDetector;
@@ -93,6 +96,7 @@ public final class AdoptionTracker {
             CoordinatorSettings settings, TermClock time, FailureDetector failureDetector, SplitProgress progress) {
         this.deadlineMs = settings.splitDeadline().toMillis();
         this.cutOffMs = CUT_OFF_IN_TIMEOUTS * settings.nodeTimeout().toMillis();
+        this.sealMs = settings.nodeTimeout().toMillis();
         this.failingReadsMs = FAILING_READS_IN_TIMEOUTS * settings.nodeTimeout().toMillis();
         this.time = time;
         pacing = new Pacing(time);
@@ -124,6 +128,8 @@ public final class AdoptionTracker {
         boolean anyHasStore = !waits.isEmpty() && failureDetector.anyFitWithStore();
         for (Wait wait : waits.values()) {
             wait.waitedMs += wait.lacksMemory ? 0 : ms;
+            wait.withoutSealMs =
+                    wait.awaitsSeal && failureDetector.isFit(wait.partition.owner()) ? wait.withoutSealMs + ms : 0;
             wait.withoutStoreMs =
                     anyHasStore && failureDetector.lacksStore(wait.partition.owner()) ? wait.withoutStoreMs + ms : 0;
         }
@@ -135,6 +141,14 @@ public final class AdoptionTracker {
             if (wait != null && wait.partition.owner().equals(heartbeat.from())) {
                 wait.lacksMemory = copy.lackingBytes() > 0;
                 wait.failure = copy.failure();
+                wait.awaitsSeal = copy.awaitsSeal();
+                if (copy.serving() && copy.steps() != wait.steps) {
+                    // Nobody waits for a rewrite, so it may take as long as it keeps moving.
+                    wait.waitedMs = 0;
+                    wait.failedReads = 0;
+                    wait.lastFailedAtMs = wait.firstFailedAtMs;
+                    movingIn(wait.partition, index).ifPresent(progress::advanced);
+                }
             }
             if (wait != null && wait.partition.owner().equals(heartbeat.from()) && isMoving(wait, copy)) {
                 // An heir that gets on has found the log, and needs no store to read it.
@@ -228,6 +242,10 @@ public final class AdoptionTracker {
         if (!mayBeStuck) {
             return;
         }
+        fenceUnsealed(draft, index);
+        if (!draft.isEmpty()) {
+            return;
+        }
         List<Partition> stuck = waits.values().stream()
                 .filter(wait -> wait.adoption == null
                         && (isCutOff(wait)
@@ -239,6 +257,16 @@ public final class AdoptionTracker {
                 .toList();
         evictStuck(stuck, draft, index);
         mayBeStuck = !draft.isEmpty();
+    }
+
+    /** The new owner has all that it needs but the end of the source's log, which a fence fixes as well as a seal does. */
+    private void fenceUnsealed(CommitDraft draft, TableIndex index) {
+        waits.values().stream()
+                .filter(wait -> wait.adoption == null && wait.withoutSealMs > sealMs)
+                .map(wait -> wait.partition.lineage().get(0).holder())
+                .filter(source -> index.table().isLive(source) && failureDetector.anyFitBesides(source))
+                .findFirst()
+                .ifPresent(source -> draft.evict(index.memberOf(source), "it hasn't sealed what it has given away"));
     }
 
     /**

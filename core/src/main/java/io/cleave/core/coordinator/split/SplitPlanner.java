@@ -42,13 +42,17 @@ public final class SplitPlanner {
     private final FailureDetector failureDetector;
     private final PartitionLoads loads;
     private final Placement placement;
+    private final boolean prefersFollowers;
 
+    /** @param prefersFollowers whether a destination that follows the source's log has the topics already */
     public SplitPlanner(
             OperatorRequest.Start request,
             Partition parent,
             TableIndex index,
             FailureDetector failureDetector,
-            PartitionLoads loads) {
+            PartitionLoads loads,
+            boolean prefersFollowers) {
+        this.prefersFollowers = prefersFollowers;
         this.request = request;
         this.parent = parent;
         this.index = index;
@@ -131,13 +135,28 @@ public final class SplitPlanner {
                 .sorted(Comparator.comparingDouble((Slice each) -> each.load().total())
                         .reversed())
                 .toList()) {
-            Member member = placement
-                    .destination(index.memberOf(parent.owner()), chosen, weightOf(piece), heapBytesOf(piece))
+            Member member = followerFor(piece, chosen)
+                    .or(() -> placement.destination(index.memberOf(parent.owner()), chosen, weightOf(piece), heapBytesOf(piece)))
                     .orElseThrow(() -> noDestination(piece));
             chosen.add(member);
             destinations.put(piece, member.incarnation());
         }
         return destinations;
+    }
+
+    /** One that would still carry less than the source does now. */
+    private Optional<Member> followerFor(Slice piece, List<Member> chosen) {
+        Member source = index.memberOf(parent.owner());
+        Optional<Member> follower = (prefersFollowers ? placement.lightestFirst() : List.<Member>of())
+                .stream()
+                        .filter(member -> failureDetector.followedBy(member.incarnation()).equals(parent.owner())
+                                && !chosen.contains(member)
+                                && !failureDetector.isRetiring(member)
+                                && placement.hasRoom(member, heapBytesOf(piece))
+                                && placement.weightOf(member) + weightOf(piece) < placement.weightOf(source))
+                        .findFirst();
+        follower.ifPresent(member -> placement.give(member, weightOf(piece), heapBytesOf(piece)));
+        return follower;
     }
 
     private RefusedException noDestination(Slice piece) {

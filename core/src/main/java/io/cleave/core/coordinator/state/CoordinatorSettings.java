@@ -11,6 +11,8 @@ import java.time.Duration;
  * @param foundingNodes how many nodes a new cluster waits for before it deals out the ring
  * @param hotAbove the appends a second from which a node's silence is acted on sooner; 0 is never
  * @param followAbove the appends a second from which another node follows a node's log; 0 is never
+ * @param followTopics the topics from which a node's log has followers, however busy those are; 0 is never. It goes with {@code
+ *     NodeSettings.continuesLogs}, and is off for the same reasons. See journal/serve-before-rewriting.md
  */
 public record CoordinatorSettings(
         Duration nodeTimeout,
@@ -18,7 +20,13 @@ public record CoordinatorSettings(
         Duration splitDeadline,
         int foundingNodes,
         int hotAbove,
-        int followAbove) {
+        int followAbove,
+        int followTopics) {
+    public CoordinatorSettings(
+            Duration nodeTimeout, Duration grace, Duration splitDeadline, int foundingNodes, int hotAbove, int followAbove) {
+        this(nodeTimeout, grace, splitDeadline, foundingNodes, hotAbove, followAbove, 0);
+    }
+
     public CoordinatorSettings(
             Duration nodeTimeout, Duration grace, Duration splitDeadline, int foundingNodes, int hotAbove) {
         this(nodeTimeout, grace, splitDeadline, foundingNodes, hotAbove, hotAbove);
@@ -26,5 +34,9 @@ public record CoordinatorSettings(
 
     public CoordinatorSettings(Duration nodeTimeout, Duration grace, Duration splitDeadline, int foundingNodes) {
         this(nodeTimeout, grace, splitDeadline, foundingNodes, 0);
+    }
+
+    public CoordinatorSettings followingFrom(int topics) {
+        return new CoordinatorSettings(nodeTimeout, grace, splitDeadline, foundingNodes, hotAbove, followAbove, topics);
     }
 }

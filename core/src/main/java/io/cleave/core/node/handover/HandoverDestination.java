@@ -1,5 +1,12 @@
 package io.cleave.core.node.handover;
 
+import io.cleave.core.ordering.Tenure;
+import io.cleave.core.item.ItemMap;
+import io.cleave.core.node.state.Continuation;
+import io.cleave.core.node.state.NodeSettings;
+import io.cleave.core.node.recovery.ContinuedReplays;
+import io.cleave.core.node.recovery.Estate;
+import java.util.stream.Stream;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.metrics.LatencyTotal;
 import io.cleave.core.node.recovery.Checkpointer;
@@ -29,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** Keeps an {@link Intake} going for everything that the table sends this way, and adopts each when it is ready. */
 public final class HandoverDestination {
     private static final long REWRITE_BYTES_PER_CHUNK_TOPIC = 512;
+    private static final int SMALLER_WHILE_SERVING = 4;
 
     private record Task(
             Intake intake, LongSupplier step, @Nullable LocalPartition owned) {}
@@ -38,8 +46,8 @@ public final class HandoverDestination {
     private final NodeEnvironment environment;
     private final Checkpointer checkpointer;
     private final ReplayCache replayCache;
-    private final RewriteWindow window;
-    private final int chunkTopics;
+    private final Intake.Shared shared;
+    private final Rewriter rewriter;
     private final Map<LocalPartition, Control.Adoption> durableAdoptions = new LinkedHashMap<>();
     private Map<Long, Task> tasks = new TreeMap<>();
 
@@ -48,16 +56,23 @@ public final class HandoverDestination {
             NodeEnvironment environment,
             Checkpointer checkpointer,
             ReplayCache replayCache,
-            int chunkTopics,
+            NodeSettings settings,
             LatencyTotal pauses) {
         this.pauses = pauses;
         this.state = state;
         this.environment = environment;
         this.checkpointer = checkpointer;
-        this.chunkTopics = chunkTopics;
         this.replayCache = replayCache;
-        window = new RewriteWindow(
-                state.log::afterDurable, environment.clock(), chunkTopics * REWRITE_BYTES_PER_CHUNK_TOPIC);
+        long stepBytes = settings.chunkTopics() * REWRITE_BYTES_PER_CHUNK_TOPIC;
+        shared = new Intake.Shared(
+                state,
+                environment,
+                settings,
+                checkpointer,
+                replayCache,
+                new ContinuedReplays(environment),
+                new RewriteWindow(state.log::afterDurable, environment.clock(), stepBytes));
+        rewriter = new Rewriter(state, checkpointer, environment.clock(), stepBytes / SMALLER_WHILE_SERVING);
     }
 
     public void tableChanged() {
@@ -89,9 +104,9 @@ public final class HandoverDestination {
                         !local.hasUnsettledAdoption() || !state.partitions().contains(local));
     }
 
-    public void receive(Handover.Chunk chunk) {
+    public void receive(Handover message) {
         for (Task task : tasks.values()) {
-            task.intake().receive(chunk, this::cutIfFull);
+            task.intake().receive(message, this::cutIfFull);
         }
     }
 
@@ -99,26 +114,35 @@ public final class HandoverDestination {
     public long step(Consumer<Partition> onAdopted) {
         replayCache.fetchPreviousLogs();
         replayCache.release(!tasks.isEmpty());
+        long wakeAt = rewriter.step();
         if (tasks.isEmpty()) {
-            return Long.MAX_VALUE;
+            return wakeAt;
         }
-        long wakeAt = Long.MAX_VALUE;
+        cutIfFull();
         for (Iterator<Task> each = tasks.values().iterator(); each.hasNext(); ) {
             Task task = each.next();
-            if (!task.intake().isReadyToAdopt()) {
+            if (!task.intake().isReady()) {
                 wakeAt = Math.min(wakeAt, task.step().getAsLong());
             }
             LocalPartition owned = task.owned();
-            if (owned != null && task.intake().isReadyToAdopt()) {
+            if (owned != null && task.intake().isReady()) {
                 each.remove();
                 Partition partition = owned.partition();
-                adopt(owned, task.intake());
+                Intake intake = task.intake();
+                intake.estate().ifPresentOrElse(estate -> serve(owned, estate, intake), () -> adopt(owned, intake));
+                wakeAt = state.continuations.oldest().isPresent() ? environment.clock().nanos() : wakeAt;
                 cutIfFull();
                 onAdopted.accept(partition);
             }
             cutIfFull();
         }
-        return wakeAt;
+        return Math.min(wakeAt, shared.continued().step());
+    }
+
+    /** Whether the lease holder is following a copy's progress. */
+    public boolean isTaking() {
+        return !state.stages.isEmpty()
+                || (!tasks.isEmpty() && tasks.values().stream().anyMatch(task -> task.intake().followsLog()));
     }
 
     /** An heir may take in hundreds of partitions at once, and a chunk of each would be more than an entry can hold. */
@@ -139,8 +163,9 @@ public final class HandoverDestination {
     }
 
     public List<Control.CopyProgress> copies() {
-        return tasks.values().stream()
-                .flatMap(task -> task.intake().progress().stream())
+        return Stream.concat(
+                        tasks.values().stream().flatMap(task -> task.intake().progress().stream()),
+                        rewriter.progress().stream())
                 .toList();
     }
 
@@ -171,14 +196,47 @@ public final class HandoverDestination {
         state.log.end();
         state.transfers.adopted(partition, intake.adoption(), state.table());
         Stage stage = Objects.requireNonNull(state.stages.remove(partition.id()));
-        state.topics.paste(range, stage.topics);
+        take(local, stage.topics, stage.unrecordedUntilNanos(), pauseMicros);
+        local.written();
+        checkpointer.adopted(range);
+        reportWhenDurable(local, pauseMicros);
+    }
+
+    /** The adoption follows once the {@link Rewriter} has been over the range. Until then the lineage keeps the earlier logs. */
+    private void serve(LocalPartition local, Estate estate, Intake intake) {
+        long pauseMicros = intake.pauseMicros();
+        Partition partition = local.partition();
+        state.log.raiseFormatLevel(estate.items().formatLevel());
+        state.log.stampAfter(estate.lastStamp());
+        state.continuations.begin(
+                local,
+                new Continuation(
+                        partition.id(),
+                        partition.epoch(),
+                        partition.range(),
+                        state.table().tableEpoch(),
+                        estate.epoch(),
+                        estate.lastStamp(),
+                        state.log.entriesCut()),
+                () -> reportWhenDurable(local, pauseMicros));
+        long recordedFor = estate.recordedForNanos();
+        long unrecordedUntil = recordedFor == Long.MAX_VALUE ? Tenure.NEVER : environment.clock().nanos() - recordedFor;
+        take(local, estate.items(), unrecordedUntil, pauseMicros);
+        environment.events().accept("serves partition " + partition.id() + " at epoch " + partition.epoch());
+    }
+
+    private void take(LocalPartition local, ItemMap items, long unrecordedUntilNanos, long pauseMicros) {
+        state.topics.paste(local.partition().range(), items);
         state.log.expedite();
-        local.adopted();
-        state.tenures.adopted(local, stage, environment.clock().nanos());
+        local.taken();
+        state.tenures.adopted(local, unrecordedUntilNanos, environment.clock().nanos());
         if (pauseMicros > 0) {
             pauses.record(pauseMicros * 1000, 1);
         }
-        checkpointer.adopted(range);
+    }
+
+    private void reportWhenDurable(LocalPartition local, long pauseMicros) {
+        Partition partition = local.partition();
         state.log.afterDurable(() -> {
             durableAdoptions.put(local, new Control.Adoption(partition.id(), partition.epoch(), pauseMicros));
             environment.events().accept("adopted partition " + partition.id() + " at epoch " + partition.epoch());
@@ -189,6 +247,6 @@ public final class HandoverDestination {
         Task running = tasks.get(partition);
         return running != null
                 ? running.intake()
-                : new Intake(state, environment, checkpointer, replayCache, window, chunkTopics, partition, range);
+                : new Intake(shared, partition, range);
     }
 }

@@ -63,6 +63,10 @@ public final class HandoverSource {
             HashRange range = local.partition().range();
             state.log.afterDurable(() -> environment.watcher().left(range));
         }
+        if (pull.limit() == 0) {
+            state.log.afterDurable(() -> answerWithoutTopics(from, pull));
+            return;
+        }
         Handover.Chunk chunk = gather(pull, local);
         // Only durable metadata may leave: an heir would never hear of the rest, and would reuse its offsets.
         state.log.afterDurable(() -> answer(from, pull, chunk));
@@ -116,6 +120,12 @@ public final class HandoverSource {
                 starts,
                 changes.toBytes(),
                 state.tenures.recordedForNanos(pull.range(), nowNanos));
+    }
+
+    private void answerWithoutTopics(Address to, Handover.Pull pull) {
+        answering.remove(pull.id());
+        KnownStarts starts = pull.seal() ? environment.logs().knownStarts() : KnownStarts.NONE;
+        environment.network().send(to, new Handover.Reached(pull.id(), state.log.entriesDurable(), starts));
     }
 
     private void answer(Address to, Handover.Pull pull, Handover.Chunk chunk) {

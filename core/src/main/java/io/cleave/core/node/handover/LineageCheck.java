@@ -1,5 +1,10 @@
 package io.cleave.core.node.handover;
 
+import io.cleave.core.node.state.Continuation;
+import java.util.Optional;
+import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
 import io.cleave.core.node.recovery.Replay;
 import io.cleave.core.node.recovery.ReplayCache;
 import io.cleave.core.node.state.Transfer;
@@ -10,20 +15,53 @@ import io.cleave.core.table.Tenure;
 /**
  * Tells which closed logs in a partition's lineage hold its range.
  *
- * <p>Usually those are the first, and any with an adoption. But a store that has gone back cuts each log off at the last
+ * <p>Usually those are the first, and any with an adoption. One whose writer served without having got so far continues an earlier one. But a store that has gone back cuts each log off at the last
  * ledger that it knows. An adoption may then have survived while the end of its source's log hasn't, and its topics would
  * point to records that are gone. Such an adoption is newer than the store's copy, so passing over it loses nothing older.
  */
 record LineageCheck(Partition partition, Table table, ReplayCache replayCache) {
     enum Verdict {
         HOLDS,
+        /** It has changes, which apply to what an earlier log holds. */
+        CONTINUES,
         LACKS,
         /** Asking sets in motion the reads that will tell. */
         UNKNOWN
     }
 
-    Verdict of(Tenure tenure) {
-        return of(tenure, 0);
+    /** A log that continues the one before it. */
+    record Link(Tenure tenure, Replay replay, Continuation continuation) {}
+
+    /**
+     * The logs that make up the range's newest state.
+     *
+     * @param root holds it whole. If its writer is live, it is the source
+     * @param links oldest first
+     */
+    record Descent(Tenure root, List<Link> links) {}
+
+    /** Empty while that is unknown. */
+    Optional<Descent> descent() {
+        List<Link> links = new ArrayList<>();
+        long newestEpoch = Long.MAX_VALUE;
+        for (int i = partition.lineage().size() - 1; ; i--) {
+            Tenure tenure = partition.lineage().get(i);
+            if (i > 0 && tenure.epoch() > newestEpoch) {
+                continue;
+            }
+            Verdict verdict = i == 0 && table.isLive(tenure.holder()) ? Verdict.HOLDS : of(tenure, 0);
+            if (verdict == Verdict.UNKNOWN) {
+                return Optional.empty();
+            } else if (verdict == Verdict.HOLDS) {
+                return Optional.of(new Descent(tenure, links));
+            } else if (verdict == Verdict.CONTINUES) {
+                Replay replay = Objects.requireNonNull(replayCache.replayOf(tenure.holder(), partition.range()));
+                Continuation continuation =
+                        replay.continuationOf(partition.id(), tenure.epoch()).orElseThrow();
+                links.add(0, new Link(tenure, replay, continuation));
+                newestEpoch = continuation.sourceEpoch();
+            }
+        }
     }
 
     /** @param stampNeeded how far its log must reach */
@@ -41,11 +79,19 @@ record LineageCheck(Partition partition, Table table, ReplayCache replayCache) {
             return Verdict.HOLDS;
         }
         if (!replay.hasAdopted(partition.id(), tenure.epoch())) {
-            return Verdict.LACKS;
+            return replay.continuationOf(partition.id(), tenure.epoch())
+                    .map(this::ofContinuation)
+                    .orElse(Verdict.LACKS);
         }
         return replay.adoptionBefore(table.tableEpoch(), partition.id(), tenure.epoch())
                 .map(this::ofSource)
                 .orElse(Verdict.HOLDS);
+    }
+
+    private Verdict ofContinuation(Continuation continuation) {
+        Verdict source =
+                continuation.tableEpoch() < table.tableEpoch() ? ofSource(continuation.adoption()) : Verdict.HOLDS;
+        return source == Verdict.HOLDS ? Verdict.CONTINUES : source;
     }
 
     private Verdict ofSource(Transfer.Adoption adoption) {
@@ -53,6 +99,7 @@ record LineageCheck(Partition partition, Table table, ReplayCache replayCache) {
                 .filter(earlier -> earlier.epoch() == adoption.sourceEpoch())
                 .findFirst()
                 .map(source -> of(source, adoption.sourceStamp()))
+                .filter(verdict -> verdict != Verdict.CONTINUES)
                 .orElse(Verdict.HOLDS);
     }
 }

@@ -1,5 +1,6 @@
 package io.cleave.core.node.recovery;
 
+import io.cleave.core.node.state.Continuations;
 import io.cleave.core.Clock;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.item.ItemCodec;
@@ -69,6 +70,10 @@ public final class Checkpointer {
     private final Bookmarks bookmarks;
     private final CheckpointPace pace;
     private TombstoneSweep tombstones;
+
+    /** Those that were open when the checkpoint began, and that it therefore writes whole. */
+    private List<Continuations.Open> covered = List.of();
+
     private long maxAgeNanos;
     private long writtenBytes;
     private long beganAtEntry;
@@ -169,6 +174,8 @@ public final class Checkpointer {
         }
         paidUpToSize = size();
         if (sweeps.isEmpty()) {
+            covered.forEach(each ->
+                    state.continuations.wrote(each, each.record.range().last()));
             log.replayMayStartAt(beganAtEntry);
             if (isUrgent) {
                 isUrgent = false;
@@ -187,6 +194,13 @@ public final class Checkpointer {
      */
     public void inherited(long bytes) {
         restUntilSize = Math.max(restUntilSize, size()) + (CheckpointPace.USUAL + 1) * bytes;
+    }
+
+    /** Writes about so many more bytes of a range that is served already. */
+    public void rewrite(Continuations.Open open, long bytes) {
+        long before = log.bytesAdded();
+        state.continuations.wrote(open, writeHeld(open.unwritten(), bytes));
+        inherited(log.bytesAdded() - before);
     }
 
     /** The stage's earlier records may lie before this checkpoint's start, and its range behind the sweep. */
@@ -210,6 +224,7 @@ public final class Checkpointer {
         beganAtSize = size();
         paidUpToSize = beganAtSize;
         bookmarks.checkpointBegins();
+        covered = state.continuations.all();
         tombstones = new TombstoneSweep(state, memory);
         for (LocalPartition local : state.partitions()) {
             if (local.hasUnsettledAdoption()) {
@@ -235,7 +250,7 @@ public final class Checkpointer {
                 : stage.writeSome(sweep.left().first(), bytes);
         if (through < sweep.left().last()) {
             if (isAllThatIsLeft(sweep)) {
-                bookmarks.passed(through, log.entriesCut(), size()).ifPresent(log::replayMayStartAt);
+                bookmarks.passed(through, log.entriesCut(), size()).stream().filter(entry -> entry <= state.continuations.firstEntryNeeded()).forEach(log::replayMayStartAt);
             }
             sweeps.addFirst(
                     new Sweep(stage, new HashRange(through + 1, sweep.left().last())));
@@ -257,7 +272,8 @@ public final class Checkpointer {
         long wallMillis = clock.wallMillis();
         long nowNanos = clock.nanos();
         long through = state.topics.scanWhole(range, 0, (item, stamp) -> {
-            if (item instanceof Topic topic && topic.forgetIdleProducers(wallMillis, nowNanos)) {
+            // A sealed range must stay as it is, since its next owner's log may continue it.
+            if (item instanceof Topic topic && state.serves(topic.hash()) && topic.forgetIdleProducers(wallMillis, nowNanos)) {
                 state.topics.put(topic, stamp);
             }
             state.tenures.advanceChanges(item, stamp, nowNanos);

@@ -1,5 +1,11 @@
 package io.cleave.core.node.recovery;
 
+import org.jspecify.annotations.Nullable;
+import io.cleave.core.ring.HashRanges;
+import io.cleave.core.ring.HashRange;
+import io.cleave.core.table.Partition;
+import java.util.function.Predicate;
+import java.util.List;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.protocol.Control;
@@ -22,13 +28,21 @@ public final class LogFollower {
     private final OwnerState state;
     private final NodeEnvironment environment;
     private final ReplayCache replayCache;
+    private final boolean goesByTable;
     private Control.Follow order = Control.Follow.NOBODY;
     private long orderedAtNanos;
     private long restartedAtNanos;
     private long nextReadNanos;
     private boolean reading;
 
-    public LogFollower(OwnerState state, NodeEnvironment environment, ReplayCache replayCache) {
+    /** What the writer owns, as of this list of partitions. */
+    private List<HashRange> owned = List.of();
+
+    private @Nullable List<Partition> ownedAsOf;
+
+    /** @param goesByTable whether the table says what to follow, so that the replay outlasts the writer's hand-overs */
+    public LogFollower(OwnerState state, NodeEnvironment environment, ReplayCache replayCache, boolean goesByTable) {
+        this.goesByTable = goesByTable;
         this.state = state;
         this.environment = environment;
         this.replayCache = replayCache;
@@ -43,6 +57,7 @@ public final class LogFollower {
         orderedAtNanos = environment.clock().nanos();
         if (!newOrder.writer().equals(writer())) {
             restartedAtNanos = orderedAtNanos;
+            ownedAsOf = null;
             nextReadNanos = orderedAtNanos;
             environment
                     .events()
@@ -78,8 +93,25 @@ public final class LogFollower {
             replayCache.discardReadAhead(writer());
         }
         nextReadNanos = nowNanos + READ_INTERVAL_NANOS;
-        reading = replayCache.keepUp(writer(), order.ranges(), () -> readEnded(nowNanos));
+        reading = replayCache.keepUp(writer(), goesByTable ? followTable() : order.ranges(), () -> readEnded(nowNanos));
         return nextReadNanos;
+    }
+
+    /** What the writer is giving away is kept for as long as its log may be needed for that. */
+    @SuppressWarnings("ReferenceEquality") // Most commits leave the list of partitions as it is.
+    private List<HashRange> followTable() {
+        List<Partition> partitions = state.table().partitions();
+        if (partitions != ownedAsOf && state.table().isLive(writer())) {
+            owned = rangesOf(partitions, partition -> partition.owner().equals(writer()));
+            List<HashRange> held = rangesOf(
+                    partitions, partition -> partition.owner().equals(writer()) || partition.isGivenBy(writer()));
+            ownedAsOf = replayCache.keepOnly(writer(), new HashRanges(held)) ? partitions : null;
+        }
+        return ownedAsOf == null && !state.table().isLive(writer()) ? order.ranges() : owned;
+    }
+
+    private static List<HashRange> rangesOf(List<Partition> partitions, Predicate<Partition> wanted) {
+        return partitions.stream().filter(wanted).map(Partition::range).toList();
     }
 
     /** It rests for as long as it read, so a log that is too fast to follow doesn't keep its bookies busy all the time. */

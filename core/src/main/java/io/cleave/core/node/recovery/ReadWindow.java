@@ -10,6 +10,8 @@ final class ReadWindow {
 
     static final int NARROWEST = 2;
 
+    private static final int BEFORE_CUTOVER = 16;
+
     private volatile int reads = WIDEST;
     private int followersReads = NARROWEST;
 
@@ -21,6 +23,11 @@ final class ReadWindow {
     void followerReads() {
         reads = followersReads;
         followersReads = Math.min(WIDEST, 2 * followersReads);
+    }
+
+    /** For a range that is on its way from a live writer, which its appends wait for only after the cutover. */
+    void destinationReads(boolean isWaitedFor) {
+        reads = isWaitedFor ? WIDEST : Math.max(followersReads, BEFORE_CUTOVER);
     }
 
     /** The writer is suspected or evicted, so appends may soon wait for this replay. */

@@ -1,5 +1,6 @@
 package io.cleave.core.node.recovery;
 
+import io.cleave.core.node.state.Continuation;
 import io.cleave.core.Invariant;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.group.Group;
@@ -50,7 +51,7 @@ public final class Replay {
     final ReplayLimit limit;
     final ReadWindow window = new ReadWindow();
     private final long logId;
-    private final HashRanges wanted;
+    private volatile HashRanges wanted;
     private final ItemMap topics = new ItemMap();
     private final Map<Long, ItemMap> stages = new HashMap<>();
     private final Map<Long, CopyCursor> cursors = new HashMap<>();
@@ -58,6 +59,7 @@ public final class Replay {
     private final Set<Transfer> transfers = new HashSet<>();
     private final List<HashRange> rewound = new ArrayList<>();
     private ReplayGaps gaps = new ReplayGaps();
+    private ReplayBases bases = new ReplayBases();
     private boolean hasAllTransfers;
     private long lastStamp;
     private boolean hasMetFirstLevel;
@@ -93,6 +95,7 @@ public final class Replay {
         transfers.clear();
         rewound.clear();
         gaps = new ReplayGaps();
+        bases = new ReplayBases();
         hasAllTransfers = false;
         lastStamp = 0;
         next = 0;
@@ -105,6 +108,11 @@ public final class Replay {
     /** The entry after the last one applied, or 0. */
     public long next() {
         return next;
+    }
+
+    /** As {@link #next}, and past any entries that it has passed over. */
+    long end() {
+        return Math.max(next, gaps.end());
     }
 
     long bytes() {
@@ -132,6 +140,7 @@ public final class Replay {
      * @param earlier the items that it may have adopted
      */
     void passOver(long entry, ItemMap earlier) {
+        bases.passOver(new RecordPosition(logId, entry, EntryHeader.BYTES), topics, gaps);
         if (gaps.isEmpty()) {
             withEarlier(earlier);
         }
@@ -262,6 +271,7 @@ public final class Replay {
                 }
             }
             case ADOPTED_EARLIER -> remindOf(new Adoption(record.varint(), record.varint()));
+            case CONTINUE -> bases.meet(Continuation.read(record), position.entry(), topics, gaps);
             case UNRECORDED -> recordedForNanos = record.varint();
             case TRANSFERS -> {
                 while (record.remaining() > 0) {
@@ -350,7 +360,7 @@ public final class Replay {
                 .filter(transfer -> transfer.tableEpoch() < tableEpoch
                         && transfer.ringVersion() > heldSince
                         && transfer.range().overlaps(range))
-                .flatMap(transfer -> notRewound(transfer.range().intersection(range)).stream()
+                .flatMap(transfer -> without(transfer.range().intersection(range), rewound).stream()
                         .map(transfer::narrowedTo))
                 .min(Comparator.comparingLong(Transfer::entriesBefore));
     }
@@ -378,10 +388,10 @@ public final class Replay {
         hasAllTransfers = !transfers.addAll(earlier.transfers) || earlier.transfers.size() < TransferLog.MAX_KEPT;
     }
 
-    private List<HashRange> notRewound(HashRange range) {
+    private static List<HashRange> without(HashRange range, List<HashRange> others) {
         List<HashRange> parts = List.of(range);
-        for (HashRange done : rewound) {
-            parts = parts.stream().flatMap(part -> part.without(done).stream()).toList();
+        for (HashRange other : others) {
+            parts = parts.stream().flatMap(part -> part.without(other).stream()).toList();
         }
         return parts;
     }
@@ -397,6 +407,50 @@ public final class Replay {
         ItemMap taken = topics.cutOut(range);
         limit.recount(topics);
         return taken;
+    }
+
+    /** Takes the range out, as the writer's tenure of that epoch left it. */
+    public Estate takeEstate(HashRange range, long epoch) {
+        RecordPosition lostAt = gaps.lostAt(logId);
+        return new Estate(
+                takeTopics(range),
+                epoch,
+                lastStamp,
+                recordedForNanos(),
+                lostAt != null ? lostAt : new RecordPosition(logId, next, EntryHeader.BYTES),
+                lostAt != null);
+    }
+
+    /** As {@link #takeEstate}, from a replay that may go on without the range. */
+    public Estate cutOff(HashRange range, long epoch) {
+        Estate estate = takeEstate(range, epoch);
+        keepOnly(new HashRanges(HashRange.ALL.without(range)));
+        return estate;
+    }
+
+    /** It drops the items of all other hashes, and no longer covers them. */
+    void keepOnly(HashRanges kept) {
+        List<HashRange> left = wanted.toList().stream()
+                .flatMap(range -> kept.toList().stream().filter(range::overlaps).map(range::intersection))
+                .toList();
+        wanted.toList().stream()
+                .flatMap(range -> without(range, left).stream())
+                .forEach(topics::cutOut);
+        wanted = new HashRanges(left);
+        limit.recount(topics);
+    }
+
+    ReplayBases bases() {
+        return bases;
+    }
+
+    /** Whether the writer began to serve that tenure before it had written the items. It may have done so since. */
+    public Optional<Continuation> continuationOf(long partition, long epoch) {
+        return bases.find(partition, epoch);
+    }
+
+    public long topicCount(HashRange range) {
+        return topics.count(range);
     }
 
     public Optional<Staged> takeStage(long partition) {

@@ -1,5 +1,7 @@
 package io.cleave.core.node.recovery;
 
+import io.cleave.core.ring.HashRanges;
+import java.util.function.BiConsumer;
 import io.cleave.core.Bugs;
 import io.cleave.core.Futures;
 import io.cleave.core.log.Logs;
@@ -32,37 +34,27 @@ public final class ReplayCache {
 
     private static final int MAX_LOGS_READ_AHEAD = 4;
 
-    private static final class Archive {
-        /** Belongs to the background while it is being read. */
-        Replay replay;
+    /** How soon a range that is on its way from a live writer may be waited for. The least urgent comes first. */
+    public enum Need {
+        LATER(Duration.ofMillis(100)),
+        SOON(Duration.ofMillis(10)),
+        NOW(Duration.ofMillis(10));
 
-        boolean reading;
-        boolean whole;
-        boolean wasReadAhead;
-        long failures;
-        String failure = "";
-        long wantedAtNanos;
-        long retryAtNanos = Long.MIN_VALUE;
+        private final long restNanos;
 
-        /** Once the log is being closed, the table says which ranges are wanted, and warnings no longer do. */
-        boolean closing;
-
-        Archive(Incarnation writer) {
-            replay = new Replay(writer.logId(), List.of());
-        }
-
-        /** A replay that ran ahead for long has counted what it gave up once for each checkpoint. */
-        boolean isWorthRepeatingFor(HashRange range) {
-            long lacking = replay.limit.lackingBytes(range);
-            return lacking > 0 && (wasReadAhead || replay.limit.hasRoomFor(lacking));
-        }
-
-        void restartWith(List<HashRange> ranges) {
-            replay = new Replay(replay.logId(), ranges);
-            whole = false;
-            wasReadAhead = false;
+        Need(Duration rest) {
+            restNanos = rest.toNanos();
         }
     }
+
+    /**
+     * How far a live log has been read for one range.
+     *
+     * @param replay null while it is being read, or lacks the range
+     * @param isQueued whether it waits for more urgent ranges, whose replay it would have to begin again
+     * @param wakeAtNanos when to ask again, unless a read ends
+     */
+    public record Followed(@Nullable Replay replay, boolean isCaughtUp, boolean isQueued, long wakeAtNanos) {}
 
     private final NodeEnvironment environment;
     private final Supplier<List<HashRange>> incoming;
@@ -110,7 +102,7 @@ public final class ReplayCache {
             archive.restartWith(incoming.get());
         }
         if (!archive.whole && !archive.reading && environment.clock().nanos() >= archive.retryAtNanos) {
-            read(evicted, archive, true, reportOf(evicted, archive));
+            readClosed(evicted, archive, reportOf(evicted, archive));
         }
     }
 
@@ -155,7 +147,7 @@ public final class ReplayCache {
             if (!archive.whole
                     && !archive.reading
                     && environment.clock().nanos() - PREVIOUS_LOG_RETRY_NANOS >= archive.retryAtNanos) {
-                read(log.writer(), archive, true, reportOf(log.writer(), archive));
+                readClosed(log.writer(), archive, reportOf(log.writer(), archive));
             }
         }
     }
@@ -168,7 +160,7 @@ public final class ReplayCache {
             idleOrNot.replay.window.hurry();
         }
         if (archive != null) {
-            read(writer, archive, false, reportOf(writer, archive));
+            readLive(writer, archive, 0, reportOf(writer, archive));
         }
     }
 
@@ -177,13 +169,66 @@ public final class ReplayCache {
         Archive archive = idleArchive(writer, ranges);
         if (archive != null) {
             archive.replay.window.followerReads();
-            read(writer, archive, false, whenRead);
+            readLive(writer, archive, 0, whenRead);
         }
         return archive != null;
     }
 
+    /**
+     * Keeps the replay of a live log close behind its writer, for a range that is on its way from there. A follower's replay serves
+     * if it has the range.
+     *
+     * @param entries if not 0, so many are known to be durable, and no more are needed
+     */
+    public Followed follow(Incarnation writer, HashRange range, Need need, long entries) {
+        Archive archive = wanted(writer);
+        boolean covers = archive.replay.covers(range);
+        if (!archive.reading
+                && !archive.closing
+                && (!covers || (!archive.isForIncoming && archive.replay.limit.lackingBytes(range) > 0))) {
+            if (isNeeded(archive, need == Need.LATER ? Need.SOON : need, range)) {
+                return new Followed(null, false, true, environment.clock().nanos() + RETRY_NANOS);
+            }
+            archive.restartWith(incoming.get());
+            archive.isForIncoming = true;
+            covers = true;
+        }
+        if (!covers || archive.closing) {
+            return new Followed(null, false, false, Long.MAX_VALUE);
+        }
+        archive.needs.put(range, need);
+        long now = environment.clock().nanos();
+        long restNanos = archive.pursuit.hasFailed() ? RETRY_NANOS : entries > 0 ? 0 : need.restNanos;
+        long dueAt = archive.pursuit.endedAtNanos() + restNanos;
+        if (!archive.reading && dueAt <= now && (entries == 0 || archive.replay.next() < entries)) {
+            archive.replay.window.destinationReads(need == Need.NOW);
+            readLive(writer, archive, entries, () -> {});
+        }
+        return archive.reading
+                ? new Followed(null, archive.pursuit.isCaughtUp(now), false, Long.MAX_VALUE)
+                : new Followed(archive.replay, archive.pursuit.isCaughtUp(now), false, dueAt);
+    }
+
+    /** Whether another range that is on its way needs the replay at least so urgently. */
+    private boolean isNeeded(Archive archive, Need least, @Nullable HashRange besides) {
+        if (!archive.needs.isEmpty()) {
+            archive.needs.keySet().retainAll(incoming.get());
+        }
+        return archive.needs.entrySet().stream()
+                .anyMatch(each -> !each.getKey().equals(besides) && each.getValue().compareTo(least) >= 0);
+    }
+
+    /** Drops all other ranges from a live log's replay, and says whether it could do so now. */
+    boolean keepOnly(Incarnation writer, HashRanges kept) {
+        Archive archive = archives.get(writer);
+        if (archive != null && !archive.reading && !archive.closing) {
+            archive.replay.keepOnly(kept);
+        }
+        return archive == null || !archive.reading;
+    }
+
     void discardReadAhead(Incarnation writer) {
-        archives.computeIfPresent(writer, (unused, archive) -> archive.closing || archive.reading ? archive : null);
+        archives.computeIfPresent(writer, (unused, archive) -> archive.closing || archive.reading || isNeeded(archive, Need.LATER, null) ? archive : null);
     }
 
     /** Null if it is being read or closed, or if there is no room for it. */
@@ -196,6 +241,9 @@ public final class ReplayCache {
             return null;
         }
         if (!ranges.stream().allMatch(archive.replay::covers)) {
+            if (isNeeded(archive, Need.LATER, null)) {
+                return null;
+            }
             archive.restartWith(ranges);
         }
         return archive;
@@ -230,38 +278,70 @@ public final class ReplayCache {
         return archive;
     }
 
-    private void read(Incarnation writer, Archive archive, boolean toTheEnd, Runnable whenRead) {
+    /** @param entries how many to read, or 0 for as many as the bookies say are durable */
+    private void readLive(Incarnation writer, Archive archive, long entries, Runnable whenRead) {
         Replay sofar = archive.replay;
-        archive.reading = true;
-        archive.wasReadAhead |= !toTheEnd;
+        // What couldn't be read may be gone for good, and then only a later checkpoint helps.
+        boolean hasFailed = archive.pursuit.hasFailed();
+        archive.wasReadAhead = true;
+        archive.pursuit.began(environment.clock().nanos());
         allotRoom(writer, archive);
-        (toTheEnd
-                        ? environment.logs().close(writer.logId())
-                        : environment.logs().knownDurable(writer.logId()))
-                .thenCompose(end -> toTheEnd ? replayToTheEnd(sofar, end) : replayer.keepUp(sofar, end))
-                .whenCompleteAsync(
-                        Bugs.guarded((replay, failure) -> {
-                            archive.reading = false;
-                            if (replay != null) {
-                                archive.whole = toTheEnd;
-                                reportGaps(writer, replay);
-                            } else if (toTheEnd) {
-                                failed(writer, archive, failure);
-                            }
-                            whenRead.run();
-                        }),
-                        environment.mailbox());
+        CompletableFuture<Long> durable = entries > 0
+                ? CompletableFuture.completedFuture(entries)
+                : environment.logs().knownDurable(writer.logId());
+        afterRead(
+                archive,
+                durable.thenCompose(end -> (hasFailed ? replayer.advance(sofar, end) : replayer.keepUp(sofar, end))
+                        .thenApply(replay -> end)),
+                (end, failure) -> {
+                    archive.pursuit.ended(end != null && end > 0, environment.clock().nanos());
+                    whenRead.run();
+                });
+    }
+
+    private void readClosed(Incarnation writer, Archive archive, Runnable whenRead) {
+        Replay sofar = archive.replay;
+        allotRoom(writer, archive);
+        afterRead(
+                archive,
+                environment.logs().close(writer.logId()).thenCompose(end -> replayToTheEnd(sofar, end)),
+                (replay, failure) -> {
+                    if (replay != null) {
+                        archive.whole = true;
+                        reportGaps(writer, replay);
+                    } else {
+                        failed(writer, archive, failure);
+                    }
+                    whenRead.run();
+                });
+    }
+
+    private <T> void afterRead(Archive archive, CompletableFuture<T> read, BiConsumer<@Nullable T, Throwable> ended) {
+        archive.reading = true;
+        read.whenCompleteAsync(
+                Bugs.guarded((value, failure) -> {
+                    archive.reading = false;
+                    ended.accept(value, failure);
+                }),
+                environment.mailbox());
     }
 
     private CompletableFuture<Replay> replayToTheEnd(Replay sofar, long end) {
         Logs logs = environment.logs();
         return replayer.advance(sofar, end)
                 .thenCompose(whole -> logs.mayBeCutShort(whole.logId())
-                        ? new EarlierHolders(logs, replayer, whole).find().thenApply(whole::withEarlier)
+                        ? withEarlierHolders(whole, end)
                         : CompletableFuture.completedFuture(whole))
                 .exceptionallyCompose(failure -> LostEntryException.caused(failure)
                         ? new Salvage(replayer, sofar, end).runWithEarlierHolders(logs)
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    /** The changes to a continued range have to be applied again, to what its earlier holder had. */
+    private CompletableFuture<Replay> withEarlierHolders(Replay cutShort, long end) {
+        return cutShort.bases().isEmpty()
+                ? new EarlierHolders(environment.logs(), replayer, cutShort).find().thenApply(cutShort::withEarlier)
+                : new Salvage(replayer, cutShort, end).runWithEarlierHolders(environment.logs());
     }
 
     private void reportGaps(Incarnation writer, Replay replay) {

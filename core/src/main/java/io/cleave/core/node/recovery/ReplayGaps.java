@@ -1,5 +1,6 @@
 package io.cleave.core.node.recovery;
 
+import java.util.Objects;
 import io.cleave.core.item.ItemMap;
 import io.cleave.core.log.EntryHeader;
 import io.cleave.core.log.RecordPosition;
@@ -26,6 +27,9 @@ final class ReplayGaps {
     private long firstEntry = Long.MAX_VALUE;
     private long lastEntry;
 
+    /** Where changes were lost that came before all of this log's. */
+    private @Nullable RecordPosition earlierLoss;
+
     void add(long entry, ItemMap held, Collection<ItemMap> stages) {
         if (entries == 0) {
             firstEntry = entry;
@@ -33,17 +37,33 @@ final class ReplayGaps {
         if (entries == 0 || entry != lastEntry + 1) {
             // The lost entries may have adopted them. If they didn't, no heir looks for those ranges here.
             stages.forEach(stage -> putNewer(held, stage));
-            List<RingItem> undecided = new ArrayList<>();
-            held.scan(HashRange.ALL, 0, (item, stamp) -> {
-                (item.openTransactions().isEmpty() ? outdated : undecided).add(item);
-                return true;
-            });
-            // Nobody can say any more whether their records count.
-            undecided.forEach(item -> held.remove(item.hash()));
+            markOutdated(held);
         }
         stagesBegunSince.clear();
         lastEntry = entry;
         entries++;
+    }
+
+    /** For items that the log continues, and that may lack changes which its writer knew of. */
+    void doubt(ItemMap continued, RecordPosition lostAt) {
+        earlierLoss = lostAt;
+        markOutdated(continued);
+    }
+
+    private void markOutdated(ItemMap held) {
+        List<RingItem> undecided = new ArrayList<>();
+        held.scan(HashRange.ALL, 0, (item, stamp) -> {
+            (item.openTransactions().isEmpty() ? outdated : undecided).add(item);
+            return true;
+        });
+        // Nobody can say any more whether their records count.
+        undecided.forEach(item -> held.remove(item.hash()));
+    }
+
+    /** Of the last loss, or null if none is known. */
+    @Nullable
+    RecordPosition lostAt(long logId) {
+        return entries > 0 ? new RecordPosition(logId, lastEntry, EntryHeader.BYTES) : earlierLoss;
     }
 
     static void putNewer(ItemMap into, ItemMap others) {
@@ -63,19 +83,24 @@ final class ReplayGaps {
         return firstEntry;
     }
 
+    /** The entry after the last that is lost, or 0. */
+    long end() {
+        return entries == 0 ? 0 : lastEntry + 1;
+    }
+
     boolean isEmpty() {
         return entries == 0;
     }
 
     /** See {@link LostAppends#skipTo}. */
     Topic skipTo(Topic topic, long offset, long logId) {
-        Topic skipped = LostAppends.skipTo(topic, offset, new RecordPosition(logId, lastEntry, EntryHeader.BYTES));
+        Topic skipped = LostAppends.skipTo(topic, offset, Objects.requireNonNull(lostAt(logId)));
         outdated.add(skipped);
         return skipped;
     }
 
     boolean isOutdated(@Nullable RingItem item) {
-        return entries > 0 && outdated.contains(item);
+        return !outdated.isEmpty() && outdated.contains(item);
     }
 
     void stageBegins(long partition) {

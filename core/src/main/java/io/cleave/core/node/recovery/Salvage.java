@@ -1,5 +1,6 @@
 package io.cleave.core.node.recovery;
 
+import io.cleave.core.log.RecordPosition;
 import io.cleave.core.Futures;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.item.ItemMap;
@@ -40,7 +41,8 @@ final class Salvage {
     /** As {@link #run}, and with the items that the lost entries may have adopted. If it fails, the replay is empty. */
     CompletableFuture<Replay> runWithEarlierHolders(Logs logs) {
         return run().thenCompose(damaged -> new EarlierHolders(logs, replayer, damaged).find())
-                .thenCompose(this::applyWhatIsLeft)
+                .thenCompose(earlier -> applyWhatIsLeft(earlier)
+                        .thenApply(whole -> whole.hasGaps() ? whole : whole.withEarlier(earlier)))
                 .whenComplete((whole, failure) -> {
                     if (failure != null) {
                         replay.clear();
@@ -68,7 +70,9 @@ final class Salvage {
     }
 
     private CompletableFuture<Replay> applyWhatIsLeft(ItemMap earlier) {
+        long lostAt = Math.min(replay.firstLostEntry(), end);
         replay.clear();
+        replay.bases().giveSalvaged(earlier, new RecordPosition(replay.logId(), lostAt, EntryHeader.BYTES));
         return scan.forwards(Math.min(start, end - 1), end, (entry, bytes) -> {
                     bytes.ifPresentOrElse(left -> replay.apply(entry, left), () -> replay.passOver(entry, earlier));
                     return true;

@@ -19,7 +19,8 @@ public final class LocalPartition {
     public final LatencyRecorder latency = new LatencyRecorder();
     private Partition partition;
     private boolean sealed;
-    private long adoptedAtEpoch = -1;
+    private long takenAtEpoch = -1;
+    private long writtenAtEpoch = -1;
     private long epochBeganAtNanos;
 
     LocalPartition(Incarnation self, Partition partition, LoadSample sample, long nowNanos) {
@@ -71,7 +72,7 @@ public final class LocalPartition {
     }
 
     public boolean hasUnsettledAdoption() {
-        return !partition.isSettled() && adoptedAtEpoch == partition.epoch();
+        return !partition.isSettled() && writtenAtEpoch == partition.epoch();
     }
 
     /**
@@ -82,12 +83,18 @@ public final class LocalPartition {
         sealed = true;
     }
 
-    public void adopted() {
-        adoptedAtEpoch = partition.epoch();
+    /** It is served from now on. */
+    public void taken() {
+        takenAtEpoch = partition.epoch();
+    }
+
+    /** The log holds all of it, so an heir needs no earlier one. */
+    public void written() {
+        writtenAtEpoch = partition.epoch();
     }
 
     private boolean isTaken() {
-        return partition.isSettled() || adoptedAtEpoch == partition.epoch();
+        return partition.isSettled() || takenAtEpoch == partition.epoch();
     }
 
     private static boolean knows(long ringVersion, long epoch) {

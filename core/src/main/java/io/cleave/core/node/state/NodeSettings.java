@@ -15,6 +15,9 @@ import java.time.Duration;
  * @param relayAbove the appends a second, in small requests, above which writers are sent to relays; 0 is never
  * @param relayBytes how much it may hold as a relay, for owners that are behind. Its carriers may hold half as much for such owners
  * @param lastEpoch after which a transactional producer gets a new id. Only tests lower it
+ * @param continuesLogs whether it takes partitions from their owners' logs, and serves them before it has rewritten them. Waits
+ *     then depend neither on a partition's size nor on its old owner. It is off until independent testing has passed it and its
+ *     record's format is final; turn it on to test or time it. See journal/serve-before-rewriting.md
  */
 public record NodeSettings(
         Duration linger,
@@ -25,7 +28,8 @@ public record NodeSettings(
         int relayAbove,
         int relayBytes,
         RewriteLimits rewrites,
-        int lastEpoch) {
+        int lastEpoch,
+        boolean continuesLogs) {
     private static final TopicMemory USUAL_MEMORY = TopicMemory.ofHeap(4L << 30);
 
     public NodeSettings(Duration linger, int checkpointBytes, Duration checkpointAge, int chunkTopics) {
@@ -38,7 +42,7 @@ public record NodeSettings(
                 0,
                 4 << 20,
                 RewriteLimits.of(USUAL_MEMORY),
-                ProducerEpoch.LAST_EPOCH);
+                ProducerEpoch.LAST_EPOCH, false);
     }
 
     public static NodeSettings of(Duration linger, Duration checkpointAge) {
@@ -55,7 +59,7 @@ public record NodeSettings(
                 relayAbove,
                 relayBytes,
                 RewriteLimits.of(other),
-                lastEpoch);
+                lastEpoch, continuesLogs);
     }
 
     public NodeSettings withRelayAbove(int requestsPerSecond) {
@@ -68,21 +72,26 @@ public record NodeSettings(
                 requestsPerSecond,
                 relayBytes,
                 rewrites,
-                lastEpoch);
+                lastEpoch, continuesLogs);
     }
 
     public NodeSettings withRelayBytes(int bytes) {
         return new NodeSettings(
-                linger, checkpointBytes, checkpointAge, chunkTopics, memory, relayAbove, bytes, rewrites, lastEpoch);
+                linger, checkpointBytes, checkpointAge, chunkTopics, memory, relayAbove, bytes, rewrites, lastEpoch, continuesLogs);
     }
 
     public NodeSettings withRewrites(RewriteLimits other) {
         return new NodeSettings(
-                linger, checkpointBytes, checkpointAge, chunkTopics, memory, relayAbove, relayBytes, other, lastEpoch);
+                linger, checkpointBytes, checkpointAge, chunkTopics, memory, relayAbove, relayBytes, other, lastEpoch, continuesLogs);
     }
 
     public NodeSettings withLastEpoch(int epoch) {
         return new NodeSettings(
-                linger, checkpointBytes, checkpointAge, chunkTopics, memory, relayAbove, relayBytes, rewrites, epoch);
+                linger, checkpointBytes, checkpointAge, chunkTopics, memory, relayAbove, relayBytes, rewrites, epoch, continuesLogs);
+    }
+
+    public NodeSettings continuingLogs(boolean on) {
+        return new NodeSettings(
+                linger, checkpointBytes, checkpointAge, chunkTopics, memory, relayAbove, relayBytes, rewrites, lastEpoch, on);
     }
 }

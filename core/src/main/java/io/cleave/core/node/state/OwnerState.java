@@ -24,6 +24,7 @@ public final class OwnerState {
     public final LoadSample sample = new LoadSample();
     public final TransferLog transfers;
     public final Tenures tenures = new Tenures(this);
+    public final Continuations continuations = new Continuations(this);
     public final UnfedMembers unfed = new UnfedMembers(this);
 
     /** By partition id: metadata on its way in. */

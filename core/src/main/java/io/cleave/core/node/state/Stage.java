@@ -18,7 +18,7 @@ public final class Stage {
     public final ItemMap topics;
 
     /** Changes up to then may be missing from its items' records. */
-    long unrecordedUntilNanos = Tenure.NEVER;
+    private long unrecordedUntilNanos = Tenure.NEVER;
 
     private final OwnLog log;
 
@@ -66,6 +66,10 @@ public final class Stage {
         if (nanos != Long.MAX_VALUE) {
             unrecordedUntilNanos = Math.max(unrecordedUntilNanos, nowNanos - nanos);
         }
+    }
+
+    public long unrecordedUntilNanos() {
+        return unrecordedUntilNanos;
     }
 
     /** After {@link #add}, with the same chunk's records of changes. Nothing of them is logged. */

@@ -37,7 +37,8 @@ public final class Tenures {
         this.state = state;
     }
 
-    public void adopted(LocalPartition local, Stage stage, long nowNanos) {
+    /** @param unrecordedUntilNanos changes up to then may be missing from its items' records */
+    public void adopted(LocalPartition local, long unrecordedUntilNanos, long nowNanos) {
         HashRange range = local.partition().range();
         List<HashRange> former = state.table().formerRanges().possiblyOf(state.self.node()).stream()
                 .filter(range::overlaps)
@@ -47,8 +48,8 @@ public final class Tenures {
         arrivals.subMap(range.first(), true, range.last(), true).clear();
         arrivals.put(
                 range.first(),
-                new Arrival(local.epochBeganAtNanos(), nowNanos, new HashRanges(former), stage.unrecordedUntilNanos));
-        if (stage.unrecordedUntilNanos != Tenure.NEVER) {
+                new Arrival(local.epochBeganAtNanos(), nowNanos, new HashRanges(former), unrecordedUntilNanos));
+        if (unrecordedUntilNanos != Tenure.NEVER) {
             logWhatIsUnrecorded(nowNanos);
         }
     }

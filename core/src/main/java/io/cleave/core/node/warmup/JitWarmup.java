@@ -67,15 +67,18 @@ public final class JitWarmup implements Clock, Broker.Watcher {
     private final Logs logs = new MemoryLogs();
     private final RandomGenerator random = new SplittableRandom(1);
     private final ByteBuffer batch = ByteBuffer.allocate(64);
+    private final boolean continuesLogs;
     private final int[] sequences = new int[TOPICS];
     private Table table = Table.UNSEEDED;
     private long nanos;
 
-    private JitWarmup() {}
+    private JitWarmup(boolean continuesLogs) {
+        this.continuesLogs = continuesLogs;
+    }
 
     /** Returns whether every topic ended up with the heir, holding exactly what was acknowledged. */
-    public static boolean play() {
-        JitWarmup warmup = new JitWarmup();
+    public static boolean play(boolean continuesLogs) {
+        JitWarmup warmup = new JitWarmup(continuesLogs);
         warmup.splitThenFailOver();
         return warmup.endsAgree() && RelayWarmup.run();
     }
@@ -181,7 +184,7 @@ public final class JitWarmup implements Clock, Broker.Watcher {
                 new Owner(
                         incarnation,
                         environment,
-                        new NodeSettings(Duration.ofMillis(5), 256 << 10, Duration.ofHours(1), 512),
+                        new NodeSettings(Duration.ofMillis(5), 256 << 10, Duration.ofHours(1), 512).continuingLogs(continuesLogs),
                         new NodeLatencies()));
         return member(incarnation, true);
     }

@@ -1,0 +1,48 @@
+package io.cleave.core.node.recovery;
+
+import java.time.Duration;
+
+/** How a replay of a live log is doing against its writer, judged by how long its reads take. */
+final class Pursuit {
+    /** A read that is quicker than this leaves too little for another to gain anything. */
+    private static final long QUICK_NANOS = Duration.ofMillis(25).toNanos();
+
+    /** A replay that has read nothing for this long isn't caught up, so no cutover is made to a node that can't read. */
+    private static final long OUT_OF_TOUCH_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private long beganAtNanos;
+    private long endedAtNanos = Long.MIN_VALUE / 2;
+    private long succeededAtNanos = Long.MIN_VALUE / 2;
+    private long lastTookNanos = Long.MAX_VALUE;
+    private boolean isClose;
+    private boolean hasFailed;
+
+    void began(long nowNanos) {
+        beganAtNanos = nowNanos;
+    }
+
+    void ended(boolean succeeded, long nowNanos) {
+        endedAtNanos = nowNanos;
+        hasFailed = !succeeded;
+        if (succeeded) {
+            long took = nowNanos - beganAtNanos;
+            // Reads that have all but stopped shrinking aren't worth waiting for: the writer is keeping up.
+            isClose = took < QUICK_NANOS || took >= lastTookNanos - lastTookNanos / 8;
+            lastTookNanos = took;
+            succeededAtNanos = nowNanos;
+        }
+    }
+
+    boolean isCaughtUp(long nowNanos) {
+        return isClose && nowNanos - succeededAtNanos < OUT_OF_TOUCH_NANOS;
+    }
+
+    /** Whether the last read failed. */
+    boolean hasFailed() {
+        return hasFailed;
+    }
+
+    long endedAtNanos() {
+        return endedAtNanos;
+    }
+}
