@@ -36,6 +36,7 @@ final class SourceLog {
     private long sentAtNanos = Long.MIN_VALUE / 2;
     private long wakeAtNanos;
     private long turnsWaited;
+    private long bytesReplayed;
     private long topics;
     private long countedAt;
     private long lackingBytes;
@@ -96,7 +97,7 @@ final class SourceLog {
         if (awaitsSeal()) {
             sendIfDue(true);
         }
-        return replay != null && sealedAt > 0 && replay.next() >= sealedAt && lackingBytes == 0 ? replay : null;
+        return replay != null && sealedAt > 0 && replay.reaches(sealedAt) && lackingBytes == 0 ? replay : null;
     }
 
     /** After a step. */
@@ -119,7 +120,7 @@ final class SourceLog {
         return new Control.CopyProgress(
                 partition,
                 (long) Math.max(0, Math.min(topics, allowed)),
-                turnsWaited + replayCache.bytesReplayed(source),
+                turnsWaited + bytesReplayed,
                 isCaughtUp && !isPaced(),
                 0,
                 lackingBytes,
@@ -141,7 +142,8 @@ final class SourceLog {
         }
         lackingBytes = replay == null ? lackingBytes : replayCache.lackingBytes(replay, range);
         isCaughtUp = followed.isCaughtUp() && lackingBytes == 0;
-        turnsWaited += followed.isQueued() || (isCaughtUp && isPaced()) ? 1 : 0;
+        turnsWaited += isCaughtUp && isPaced() ? 1 : 0;
+        bytesReplayed = followed.bytes();
         wakeAtNanos = followed.wakeAtNanos();
         return replay;
     }

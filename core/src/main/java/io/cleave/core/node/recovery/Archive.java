@@ -13,8 +13,8 @@ final class Archive {
 
     Pursuit pursuit = new Pursuit();
 
-    /** The ranges that the replay has, and that are on their way here from its live writer. */
-    final Map<HashRange, ReplayCache.Need> needs = new HashMap<>();
+    /** Until then a range that is on its way here from the live writer counts on the replay. */
+    long neededUntilNanos = Long.MIN_VALUE;
 
     boolean reading;
     boolean whole;
@@ -40,10 +40,14 @@ final class Archive {
         return lacking > 0 && (wasReadAhead || replay.limit.hasRoomFor(lacking));
     }
 
+    /** For a range that is on its way from the live writer. A follower may have lacked the memory for more than that. */
+    boolean suits(HashRange range) {
+        return replay.covers(range) && !closing && (isForIncoming || reading || replay.limit.lackingBytes(range) == 0);
+    }
+
     void restartWith(List<HashRange> ranges) {
         replay = new Replay(replay.logId(), ranges);
         pursuit = new Pursuit();
-        needs.clear();
         whole = false;
         wasReadAhead = false;
         isForIncoming = false;

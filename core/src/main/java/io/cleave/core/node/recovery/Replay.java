@@ -64,7 +64,9 @@ public final class Replay {
     private long lastStamp;
     private boolean hasMetFirstLevel;
     private long recordedForNanos = Long.MAX_VALUE;
+    private long first;
     private long next;
+    private boolean hasCheckpoint;
 
     /** Written by one thread at a time. The node's thread reads it meanwhile, to report progress. */
     private volatile long bytesApplied;
@@ -110,6 +112,11 @@ public final class Replay {
         return next;
     }
 
+    /** Whether it has all that the writer had after at least so many entries. One whose reading broke off may lack items. */
+    public boolean reaches(long entries) {
+        return next >= entries && hasCheckpoint;
+    }
+
     /** As {@link #next}, and past any entries that it has passed over. */
     long end() {
         return Math.max(next, gaps.end());
@@ -120,11 +127,13 @@ public final class Replay {
     }
 
     public void apply(long entry, byte[] bytes) {
+        first = next == 0 ? entry : first;
         next = entry + 1;
         bytesApplied = bytes() + bytes.length;
         ByteReader in = new ByteReader(bytes);
         EntryHeader header = EntryHeader.read(in);
         lastStamp = header.stamp();
+        hasCheckpoint = first <= header.replayFrom();
         topics.raiseFormatLevel(header.formatLevel());
         hasMetFirstLevel |= header.formatLevel() < FormatLevel.SECOND;
         while (in.remaining() > 0) {

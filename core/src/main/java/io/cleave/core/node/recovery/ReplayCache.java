@@ -1,5 +1,7 @@
 package io.cleave.core.node.recovery;
 
+import java.util.stream.Stream;
+import java.util.ArrayList;
 import io.cleave.core.ring.HashRanges;
 import java.util.function.BiConsumer;
 import io.cleave.core.Bugs;
@@ -32,9 +34,12 @@ public final class ReplayCache {
     /** In a full restart a log can't be closed until its bookies are back, and hundreds of nodes are asking the store. */
     private static final long PREVIOUS_LOG_RETRY_NANOS = Duration.ofMillis(500).toNanos();
 
+    /** A range that is on its way asks for its replay much more often. */
+    private static final long NEEDED_NANOS = Duration.ofMillis(500).toNanos();
+
     private static final int MAX_LOGS_READ_AHEAD = 4;
 
-    /** How soon a range that is on its way from a live writer may be waited for. The least urgent comes first. */
+    /** How soon a range that is on its way from a live writer may be waited for. */
     public enum Need {
         LATER(Duration.ofMillis(100)),
         SOON(Duration.ofMillis(10)),
@@ -50,11 +55,11 @@ public final class ReplayCache {
     /**
      * How far a live log has been read for one range.
      *
-     * @param replay null while it is being read, or lacks the range
-     * @param isQueued whether it waits for more urgent ranges, whose replay it would have to begin again
+     * @param replay null while it is being read
+     * @param bytes how much has been replayed
      * @param wakeAtNanos when to ask again, unless a read ends
      */
-    public record Followed(@Nullable Replay replay, boolean isCaughtUp, boolean isQueued, long wakeAtNanos) {}
+    public record Followed(@Nullable Replay replay, long bytes, boolean isCaughtUp, long wakeAtNanos) {}
 
     private final NodeEnvironment environment;
     private final Supplier<List<HashRange>> incoming;
@@ -62,6 +67,10 @@ public final class ReplayCache {
     private final Replayer replayer;
     private final RangeRewinder rewinder;
     private final Map<Incarnation, Archive> archives = new HashMap<>();
+
+    /** Of live logs, for ranges on their way here that the first replay of the same log lacks. */
+    private final List<Archive> further = new ArrayList<>();
+
     private List<PreviousLog> previousLogs = List.of();
     private String lastFailure = "";
 
@@ -181,41 +190,44 @@ public final class ReplayCache {
      * @param entries if not 0, so many are known to be durable, and no more are needed
      */
     public Followed follow(Incarnation writer, HashRange range, Need need, long entries) {
-        Archive archive = wanted(writer);
-        boolean covers = archive.replay.covers(range);
-        if (!archive.reading
-                && !archive.closing
-                && (!covers || (!archive.isForIncoming && archive.replay.limit.lackingBytes(range) > 0))) {
-            if (isNeeded(archive, need == Need.LATER ? Need.SOON : need, range)) {
-                return new Followed(null, false, true, environment.clock().nanos() + RETRY_NANOS);
-            }
-            archive.restartWith(incoming.get());
-            archive.isForIncoming = true;
-            covers = true;
-        }
-        if (!covers || archive.closing) {
-            return new Followed(null, false, false, Long.MAX_VALUE);
-        }
-        archive.needs.put(range, need);
+        Archive archive = archiveFor(writer, range);
+        archive.wantedAtNanos = environment.clock().nanos();
+        archive.neededUntilNanos = archive.wantedAtNanos + NEEDED_NANOS;
         long now = environment.clock().nanos();
-        long restNanos = archive.pursuit.hasFailed() ? RETRY_NANOS : entries > 0 ? 0 : need.restNanos;
+        long target = !archive.reading && archive.replay.next() < entries ? entries : 0;
+        long restNanos = archive.pursuit.hasFailed() ? RETRY_NANOS : target > 0 ? 0 : need.restNanos;
         long dueAt = archive.pursuit.endedAtNanos() + restNanos;
-        if (!archive.reading && dueAt <= now && (entries == 0 || archive.replay.next() < entries)) {
+        if (!archive.reading && dueAt <= now && (entries == 0 || !archive.replay.reaches(entries))) {
             archive.replay.window.destinationReads(need == Need.NOW);
-            readLive(writer, archive, entries, () -> {});
+            readLive(writer, archive, target, () -> {});
         }
-        return archive.reading
-                ? new Followed(null, archive.pursuit.isCaughtUp(now), false, Long.MAX_VALUE)
-                : new Followed(archive.replay, archive.pursuit.isCaughtUp(now), false, dueAt);
+        return new Followed(
+                archive.reading ? null : archive.replay,
+                archive.replay.bytes(),
+                archive.pursuit.isCaughtUp(now),
+                archive.reading ? Long.MAX_VALUE : dueAt);
     }
 
-    /** Whether another range that is on its way needs the replay at least so urgently. */
-    private boolean isNeeded(Archive archive, Need least, @Nullable HashRange besides) {
-        if (!archive.needs.isEmpty()) {
-            archive.needs.keySet().retainAll(incoming.get());
-        }
-        return archive.needs.entrySet().stream()
-                .anyMatch(each -> !each.getKey().equals(besides) && each.getValue().compareTo(least) >= 0);
+    /** A replay that lacks the range isn't begun again, since another range may be about to need it. */
+    private Archive archiveFor(Incarnation writer, HashRange range) {
+        List<Archive> ofWriter = Stream.concat(Stream.ofNullable(archives.get(writer)), further.stream())
+                .filter(each -> each.replay.logId() == writer.logId())
+                .toList();
+        return ofWriter.stream().filter(each -> each.suits(range)).findFirst().orElseGet(() -> {
+            Archive archive = new Archive(writer);
+            archive.restartWith(incoming.get().stream()
+                    .filter(each -> ofWriter.stream().noneMatch(other -> other.suits(each)))
+                    .toList());
+            archive.isForIncoming = true;
+            if (archives.putIfAbsent(writer, archive) != null) {
+                further.add(archive);
+            }
+            return archive;
+        });
+    }
+
+    private boolean isNeeded(Archive archive) {
+        return environment.clock().nanos() < archive.neededUntilNanos;
     }
 
     /** Drops all other ranges from a live log's replay, and says whether it could do so now. */
@@ -228,7 +240,7 @@ public final class ReplayCache {
     }
 
     void discardReadAhead(Incarnation writer) {
-        archives.computeIfPresent(writer, (unused, archive) -> archive.closing || archive.reading || isNeeded(archive, Need.LATER, null) ? archive : null);
+        archives.computeIfPresent(writer, (unused, archive) -> archive.closing || archive.reading || isNeeded(archive) ? archive : null);
     }
 
     /** Null if it is being read or closed, or if there is no room for it. */
@@ -241,7 +253,7 @@ public final class ReplayCache {
             return null;
         }
         if (!ranges.stream().allMatch(archive.replay::covers)) {
-            if (isNeeded(archive, Need.LATER, null)) {
+            if (isNeeded(archive)) {
                 return null;
             }
             archive.restartWith(ranges);
@@ -251,6 +263,9 @@ public final class ReplayCache {
 
     /** A whole replay is kept while any partition is on its way in, since that may yet need it. */
     public void release(boolean taking) {
+        if (!further.isEmpty()) {
+            further.removeIf(archive -> !archive.reading && !isNeeded(archive));
+        }
         if (!archives.isEmpty()) {
             long now = environment.clock().nanos();
             archives.values()
