@@ -30,9 +30,8 @@ class HandOverModelTest {
     @ParameterizedTest
     @EnumSource
     void noOrderOfStepsLosesAnAcknowledgedAppend(World world) {
-        long t=System.nanoTime();
         Explorer.Result result = Explorer.explore(new HandOverModel(world.budget, PlantedBug.NONE));
-        System.out.printf("%s: %,d states%n", world, result.states()); System.out.println((System.nanoTime()-t)/1e9);
+        System.out.printf("%s: %,d states%n", world, result.states());
         assertThat(result.violation()).isEmpty();
         assertThat(result.steps()).containsAll(world.tellingSteps);
     }

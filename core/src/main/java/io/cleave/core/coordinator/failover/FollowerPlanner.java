@@ -191,11 +191,14 @@ public final class FollowerPlanner {
     }
 
     private boolean isStillWanted(Member follower, Incarnation writer, int others, TableIndex index) {
-        boolean isLarge = isLarge(writer, KEPT_DOWN_TO, index);
-        return (isLarge && others == 0)
-                || (others < (isLarge ? MOST_FOLLOWERS : 1)
-                        && isBusy(writer, KEPT_DOWN_TO, index)
-                        && hasRoomForLoad(follower, writer, index));
+        if (!isLarge(writer, KEPT_DOWN_TO, index)) {
+            return others == 0 && isBusy(writer, KEPT_DOWN_TO, index) && hasRoomForLoad(follower, writer, index);
+        }
+        // Such a replay takes long to make again, and a writer that has stalled looks quiet just when it needs relief.
+        return others == 0
+                || (others < MOST_FOLLOWERS
+                        && loads.steady().of(writer, index).steady() >= KEPT_DOWN_TO * followAbove
+                        && hasLongBeenQuieter(follower, writer, index));
     }
 
     private boolean isBusy(Incarnation writer, double shareOfLeast, TableIndex index) {

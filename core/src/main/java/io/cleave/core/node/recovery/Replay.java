@@ -449,6 +449,10 @@ public final class Replay {
         limit.recount(topics);
     }
 
+    boolean hasOpenContinuation() {
+        return bases.met().anyMatch(each -> !hasAdopted(each.partition(), each.epoch()));
+    }
+
     ReplayBases bases() {
         return bases;
     }

@@ -1,5 +1,6 @@
 package io.cleave.core.node.recovery;
 
+import java.util.stream.Stream;
 import io.cleave.core.item.ItemMap;
 import io.cleave.core.log.RecordPosition;
 import io.cleave.core.node.state.Continuation;
@@ -38,9 +39,8 @@ final class ReplayBases {
                 .findFirst();
     }
 
-    /** Whether the replay has met no continuation. */
-    boolean isEmpty() {
-        return met.isEmpty();
+    Stream<Continuation> met() {
+        return met.stream();
     }
 
     /** For each such record, also a reminder. */

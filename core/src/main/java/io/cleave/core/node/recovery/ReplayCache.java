@@ -354,7 +354,7 @@ public final class ReplayCache {
 
     /** The changes to a continued range have to be applied again, to what its earlier holder had. */
     private CompletableFuture<Replay> withEarlierHolders(Replay cutShort, long end) {
-        return cutShort.bases().isEmpty()
+        return !cutShort.hasOpenContinuation() || end < cutShort.next()
                 ? new EarlierHolders(environment.logs(), replayer, cutShort).find().thenApply(cutShort::withEarlier)
                 : new Salvage(replayer, cutShort, end).runWithEarlierHolders(environment.logs());
     }

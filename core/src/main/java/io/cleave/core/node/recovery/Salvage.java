@@ -42,7 +42,7 @@ final class Salvage {
     CompletableFuture<Replay> runWithEarlierHolders(Logs logs) {
         return run().thenCompose(damaged -> new EarlierHolders(logs, replayer, damaged).find())
                 .thenCompose(earlier -> applyWhatIsLeft(earlier)
-                        .thenApply(whole -> whole.hasGaps() ? whole : whole.withEarlier(earlier)))
+                        .thenApply(whole -> !whole.hasGaps() && whole.hasOpenContinuation() ? whole.withEarlier(earlier) : whole))
                 .whenComplete((whole, failure) -> {
                     if (failure != null) {
                         replay.clear();
