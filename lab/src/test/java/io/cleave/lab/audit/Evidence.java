@@ -87,10 +87,11 @@ final class Evidence {
     /** Topics whose read-back failed, which is a complaint of its own. Nothing is known of their ends. */
     final Set<String> notReadBack = ConcurrentHashMap.newKeySet();
 
-    final UpgradeRefusals refusals = new UpgradeRefusals();
-
     /** Why the audit stopped before it had read everything back, if it did. */
     volatile @Nullable String unfinished;
+
+    /** What {@link #tell} has printed. */
+    final Queue<String> story = new ConcurrentLinkedQueue<>();
 
     private final long began = System.nanoTime();
 
@@ -99,7 +100,10 @@ final class Evidence {
     }
 
     void tell(String what) {
-        System.out.printf("%tT.%<tL %5.1f %s%n", System.currentTimeMillis(), (System.nanoTime() - began) / 1e9, what);
+        String line =
+                "%tT.%<tL %5.1f %s".formatted(System.currentTimeMillis(), (System.nanoTime() - began) / 1e9, what);
+        System.out.println(line);
+        story.add(line);
     }
 
     void complain(String what) {
