@@ -149,8 +149,8 @@ public final class Owner implements Logs.Listener {
         source = new HandoverSource(state, environment);
         replayCache = new ReplayCache(environment, this::rangesToReplay, this::roomToInherit);
         follower = new LogFollower(state, environment, replayCache, settings.continuesLogs());
-        destination = new HandoverDestination(
-                state, environment, checkpointer, replayCache, settings, totals.handOvers());
+        destination =
+                new HandoverDestination(state, environment, checkpointer, replayCache, settings, totals.handOvers());
         loads = new LoadReporter(state, environment.clock().nanos());
     }
 

@@ -98,7 +98,13 @@ public sealed interface Control extends Message {
             boolean awaitsSeal,
             boolean serving) {
         public CopyProgress(
-                long partition, long copied, long steps, boolean caughtUp, long failedReads, long lackingBytes, String failure) {
+                long partition,
+                long copied,
+                long steps,
+                boolean caughtUp,
+                long failedReads,
+                long lackingBytes,
+                String failure) {
             this(partition, copied, steps, caughtUp, failedReads, lackingBytes, failure, false, false);
         }
 

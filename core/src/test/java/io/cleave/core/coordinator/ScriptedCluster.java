@@ -157,12 +157,17 @@ final class ScriptedCluster implements Clock {
 
     /** @param founders in order of id, from 0 */
     ScriptedCluster(List<Actor> founders, int partitions, int formatLevel) {
+        this(founders, partitions, formatLevel, 0);
+    }
+
+    ScriptedCluster(List<Actor> founders, int partitions, int formatLevel, int followTopics) {
         settings = new CoordinatorSettings(
-                SETTINGS.nodeTimeout(),
-                SETTINGS.grace(),
-                SETTINGS.splitDeadline(),
-                founders.size(),
-                SETTINGS.hotAbove());
+                        SETTINGS.nodeTimeout(),
+                        SETTINGS.grace(),
+                        SETTINGS.splitDeadline(),
+                        founders.size(),
+                        SETTINGS.hotAbove())
+                .followingFrom(followTopics);
         commit(new Change.Seed("test", partitions), 1);
         if (formatLevel > FormatLevel.FIRST) {
             commit(new Change.RaiseFormatLevel(formatLevel), 1);

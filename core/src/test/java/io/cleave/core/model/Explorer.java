@@ -36,12 +36,14 @@ final class Explorer {
     static <S> Result explore(Model<S> model) {
         Set<Long> seen = new HashSet<>();
         Set<String> steps = new HashSet<>();
-        Queue<Reached<S>> frontier = new ArrayDeque<>(List.of(new Reached<>(model.initial(), new Story(null, "start"))));
+        Queue<Reached<S>> frontier =
+                new ArrayDeque<>(List.of(new Reached<>(model.initial(), new Story(null, "start"))));
         while (!frontier.isEmpty()) {
             Reached<S> reached = frontier.remove();
             Optional<String> violation = model.violation(reached.state());
             if (violation.isPresent()) {
-                return new Result(seen.size(), steps, violation.map(what -> what + ", after: " + tell(reached.story())));
+                return new Result(
+                        seen.size(), steps, violation.map(what -> what + ", after: " + tell(reached.story())));
             }
             model.steps(reached.state(), (step, next) -> {
                 if (seen.add(model.fingerprint(next))) {

@@ -111,7 +111,8 @@ record HandOverModel(Budget budget, PlantedBug bug) implements Explorer.Model<Mo
             }
             Kind reported = bug == PlantedBug.SETTLES_BEFORE_THE_REWRITE ? Kind.CONTINUE : Kind.ADOPT;
             if (!table.lineage().isEmpty()
-                    && owner.entries.subList(0, owner.durable).stream().anyMatch(entry -> entry.kind() == reported && entry.tableEpoch() == table.epoch())) {
+                    && owner.entries.subList(0, owner.durable).stream()
+                            .anyMatch(entry -> entry.kind() == reported && entry.tableEpoch() == table.epoch())) {
                 step("settle", after -> after.table = new Table(table.epoch(), table.owner(), List.of(), NONE));
             }
         }
@@ -153,7 +154,8 @@ record HandOverModel(Budget budget, PlantedBug bug) implements Explorer.Model<Mo
             if (start > node.replayFrom && node.role != Role.STAGING) {
                 step("move the start", after -> startAt(after.node(number), start, Kind.START));
             }
-            if (node.role == Role.SEALED && (!isNamed(table, number) || bug == PlantedBug.SOURCE_FORGETS_WHAT_IT_HAS_SEALED)) {
+            if (node.role == Role.SEALED
+                    && (!isNamed(table, number) || bug == PlantedBug.SOURCE_FORGETS_WHAT_IT_HAS_SEALED)) {
                 step("forget", after -> {
                     startAt(after.node(number), node.entries.size(), Kind.GIVEN);
                     after.node(number).items = List.of();
@@ -282,7 +284,8 @@ record HandOverModel(Budget budget, PlantedBug bug) implements Explorer.Model<Mo
                     after.violation = "a new owner has '%s', but '%s' was acknowledged"
                             .formatted(items.get(item), after.acknowledged.get(item));
                 }
-                if (table.epoch() > 0 && items.get(item).chars().anyMatch(change -> Character.isDigit(change) && !isStored(change))) {
+                if (table.epoch() > 0
+                        && items.get(item).chars().anyMatch(change -> Character.isDigit(change) && !isStored(change))) {
                     after.violation = "a new owner's item points to a record that a restore has cut off";
                 }
             }
@@ -291,18 +294,23 @@ record HandOverModel(Budget budget, PlantedBug bug) implements Explorer.Model<Mo
         private boolean isStored(int change) {
             return now.nodes.stream()
                     .flatMap(node -> node.entries.stream())
-                    .anyMatch(entry -> entry.kind() == Kind.APPEND && entry.history().charAt(0) == change);
+                    .anyMatch(entry ->
+                            entry.kind() == Kind.APPEND && entry.history().charAt(0) == change);
         }
 
         void ofTheOperator() {
             if (now.budget.backups() > 0) {
-                spend(BACKUP, "back up", after -> after.backup = new Backup(
-                        table,
-                        now.nodes.stream().map(node -> node.durable).toList(),
-                        IntStream.range(0, now.nodes.size())
-                                .mapToObj(node -> neededFrom(now, node, bug == PlantedBug.BACKUP_OVERLOOKS_THE_LINEAGE))
-                                .toList(),
-                        now.acknowledged));
+                spend(
+                        BACKUP,
+                        "back up",
+                        after -> after.backup = new Backup(
+                                table,
+                                now.nodes.stream().map(node -> node.durable).toList(),
+                                IntStream.range(0, now.nodes.size())
+                                        .mapToObj(node ->
+                                                neededFrom(now, node, bug == PlantedBug.BACKUP_OVERLOOKS_THE_LINEAGE))
+                                        .toList(),
+                                now.acknowledged));
             }
             if (now.backup != null && table.epoch() == 0) {
                 restore(now.backup, new ArrayList<>());
@@ -320,7 +328,8 @@ record HandOverModel(Budget budget, PlantedBug bug) implements Explorer.Model<Mo
             if (number == now.nodes.size()) {
                 step("restore", after -> {
                     IntStream.range(0, number).forEach(node -> after.node(node).close(ends.get(node)));
-                    after.table = new Table(1, backup.table().owner(), backup.table().lineage(), NONE);
+                    after.table =
+                            new Table(1, backup.table().owner(), backup.table().lineage(), NONE);
                     after.acknowledged = backup.acknowledged();
                 });
                 return;
@@ -357,7 +366,9 @@ record HandOverModel(Budget budget, PlantedBug bug) implements Explorer.Model<Mo
     private void expire(ModelState state) {
         for (int number = 0; number < state.nodes.size(); number++) {
             int needed = neededFrom(state, number, bug == PlantedBug.EXPIRY_OVERLOOKS_THE_LINEAGE);
-            List<Integer> pins = state.backup == null ? List.of() : Objects.requireNonNull(state.backup).pins();
+            List<Integer> pins = state.backup == null
+                    ? List.of()
+                    : Objects.requireNonNull(state.backup).pins();
             ModelNode node = state.node(number);
             if (budget.backups() == 0 && !isNamed(state.table, number) && node.durable == node.entries.size()) {
                 // Nothing that it has or does can matter any more, so its states needn't be told apart.
@@ -365,12 +376,15 @@ record HandOverModel(Budget budget, PlantedBug bug) implements Explorer.Model<Mo
                 node.firstKept = needed = 0;
                 node.lostEntry = NONE;
             }
-            node.firstKept = Math.max(node.firstKept, Math.min(needed, number < pins.size() ? pins.get(number) : needed));
+            node.firstKept =
+                    Math.max(node.firstKept, Math.min(needed, number < pins.size() ? pins.get(number) : needed));
         }
     }
 
     private static boolean isNamed(Table table, int node) {
-        return table.owner() == node || table.destination() == node || table.lineage().contains(node);
+        return table.owner() == node
+                || table.destination() == node
+                || table.lineage().contains(node);
     }
 
     private static int neededFrom(ModelState state, int number, boolean overlooksLineage) {

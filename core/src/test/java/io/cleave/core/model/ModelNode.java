@@ -98,7 +98,16 @@ final class ModelNode {
         }
         long fields = role.ordinal() * 2L + (isClosed ? 1 : 0);
         for (int field : new int[] {
-            durable, replayFrom, firstKept, lostEntry, unwritten, continuedAt, source, sourceEnd, sealedAt, heldUntilStart
+            durable,
+            replayFrom,
+            firstKept,
+            lostEntry,
+            unwritten,
+            continuedAt,
+            source,
+            sourceEnd,
+            sealedAt,
+            heldUntilStart
         }) {
             fields = fields * 32 + field + 1;
         }

@@ -80,7 +80,9 @@ final class ModelState {
         }
         sum = mix(mix(sum, fingerprintOf(table)), acknowledged.hashCode());
         if (backup != null) {
-            sum = mix(mix(sum, fingerprintOf(backup.table())), backup.acknowledged().hashCode());
+            sum = mix(
+                    mix(sum, fingerprintOf(backup.table())),
+                    backup.acknowledged().hashCode());
             sum = mix(mix(sum, backup.lengths().hashCode()), backup.pins().hashCode());
         }
         return mix(sum, budget.hashCode());

@@ -121,6 +121,7 @@ class LogExamplesTest {
                 RecordKind.BLOCK,
                 RecordKind.EXTENTS,
                 RecordKind.MARK,
+                RecordKind.CONTINUE,
                 RecordKind.FED,
                 RecordKind.TRANSACTOR,
                 RecordKind.BEGIN,

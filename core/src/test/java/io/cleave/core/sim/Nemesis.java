@@ -52,7 +52,10 @@ public final class Nemesis {
         repeat(gap);
         while (cluster.shape.limits().continuesLogs() && world.chance(0.5)) {
             // One new owner after another dies before it has rewritten what it serves.
-            hound(world.any(WHILE_CONTINUING), world.chance(0.7) ? Fault.KILL : world.any(faults), world.random.nextDouble(0.2, 0.9));
+            hound(
+                    world.any(WHILE_CONTINUING),
+                    world.chance(0.7) ? Fault.KILL : world.any(faults),
+                    world.random.nextDouble(0.2, 0.9));
         }
         while (world.chance(0.5)) {
             hound(

@@ -1,12 +1,12 @@
 package io.cleave.core.sim;
 
-import java.util.function.UnaryOperator;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 
 import io.cleave.core.table.FormatLevel;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**

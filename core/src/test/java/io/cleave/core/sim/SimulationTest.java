@@ -35,7 +35,8 @@ class SimulationTest {
         });
         System.out.println(tally);
         if (!Seeds.isReplay()) {
-            assertThat(tally.seedsReaching.keySet()).containsAll(ProtocolStep.of(ClusterShape.plain().continuingLogs()));
+            assertThat(tally.seedsReaching.keySet())
+                    .containsAll(ProtocolStep.of(ClusterShape.plain().continuingLogs()));
         }
     }
 

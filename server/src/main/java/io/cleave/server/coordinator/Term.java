@@ -1,6 +1,5 @@
 package io.cleave.server.coordinator;
 
-import io.cleave.server.config.Continuing;
 import io.cleave.common.SystemClock;
 import io.cleave.core.Bugs;
 import io.cleave.core.coordinator.Coordinator;
@@ -14,6 +13,7 @@ import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
 import io.cleave.server.admin.Candidate.Standing;
 import io.cleave.server.config.Config;
+import io.cleave.server.config.Continuing;
 import io.cleave.server.config.Setting;
 import io.cleave.server.context.ProcessContext;
 import io.cleave.server.health.ClusterSymptoms;

@@ -1,6 +1,5 @@
 package io.cleave.server.node;
 
-import io.cleave.server.config.Continuing;
 import io.cleave.common.SystemClock;
 import io.cleave.core.Invariant;
 import io.cleave.core.lifecycle.PartitionDriver;
@@ -26,6 +25,7 @@ import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Retention;
 import io.cleave.core.topic.TopicMemory;
 import io.cleave.server.config.Config;
+import io.cleave.server.config.Continuing;
 import io.cleave.server.config.Setting;
 import io.cleave.server.context.ProcessContext;
 import io.cleave.server.kafka.KafkaFront;

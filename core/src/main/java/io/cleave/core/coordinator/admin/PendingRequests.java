@@ -304,8 +304,8 @@ public final class PendingRequests {
                 .filter(answer -> index.table().isLive(parent.owner()))
                 .orElseThrow(() -> RefusedException.notYet(
                         "partition %d isn't being served just now; 'cleave status' says why".formatted(parent.id())));
-        OperatorAnswer.OfSplit plan =
-                new SplitPlanner(request, parent, index, failureDetector, loads, prefersFollowers).plan(survey, draft.wallMillis());
+        OperatorAnswer.OfSplit plan = new SplitPlanner(request, parent, index, failureDetector, loads, prefersFollowers)
+                .plan(survey, draft.wallMillis());
         if (!request.dryRun()) {
             Split split = plan.split();
             inTheWay.forEach(move -> draft.put(SplitEdits.ended(

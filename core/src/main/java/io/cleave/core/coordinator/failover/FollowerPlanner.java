@@ -1,10 +1,5 @@
 package io.cleave.core.coordinator.failover;
 
-import java.util.Objects;
-import java.util.LinkedHashMap;
-import java.util.function.Predicate;
-import java.util.Comparator;
-import java.util.Optional;
 import io.cleave.core.coordinator.membership.FailureDetector;
 import io.cleave.core.coordinator.membership.Placement;
 import io.cleave.core.coordinator.state.CoordinatorSettings;
@@ -19,10 +14,15 @@ import io.cleave.core.table.Member;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Split;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -94,7 +94,9 @@ public final class FollowerPlanner {
     }
 
     public void tick(TableIndex index) {
-        if ((followAbove == 0 && followTopics == 0) || failureDetector.inGrace() || time.since(plannedAt) < INTERVAL_MS) {
+        if ((followAbove == 0 && followTopics == 0)
+                || failureDetector.inGrace()
+                || time.since(plannedAt) < INTERVAL_MS) {
             return;
         }
         plannedAt = time.now();
@@ -104,8 +106,10 @@ public final class FollowerPlanner {
                 .map(Member::incarnation)
                 .filter(node -> failureDetector.isFit(node) && (isBusy(node, 1, index) || isLarge(node, 1, index)))
                 .toList();
-        double highestRate =
-                wanting.stream().mapToDouble(writer -> rateOf(writer, index)).max().orElse(0);
+        double highestRate = wanting.stream()
+                .mapToDouble(writer -> rateOf(writer, index))
+                .max()
+                .orElse(0);
         // Worked out once, or a cluster whose nodes are all busy would cost a look at every pair of them.
         List<Member> free = (wanting.isEmpty() ? Stream.<Member>empty() : placement.roomiestFirst().stream())
                 .filter(member -> followTopics > 0
@@ -121,7 +125,9 @@ public final class FollowerPlanner {
                 free.stream()
                         .filter(suits)
                         .findFirst()
-                        .or(() -> isLarge ? takeFromAnother(writer, suits, free, followers, index, placement) : Optional.empty())
+                        .or(() -> isLarge
+                                ? takeFromAnother(writer, suits, free, followers, index, placement)
+                                : Optional.empty())
                         .ifPresent(member -> assign(member, writer, free, followers, index));
             }
         }
@@ -136,12 +142,7 @@ public final class FollowerPlanner {
         wantingBefore = Set.copyOf(wanting);
     }
 
-    private void assign(
-            Member follower,
-            Incarnation writer,
-            List<Member> free,
-            Followers followers,
-            TableIndex index) {
+    private void assign(Member follower, Incarnation writer, List<Member> free, Followers followers, TableIndex index) {
         free.remove(follower);
         followers.put(writer, follower);
         order(follower, writer, index);
@@ -236,10 +237,11 @@ public final class FollowerPlanner {
         return !failureDetector.mayFailTogether(follower.incarnation(), writer)
                 && !failureDetector.isRetiring(follower)
                 && placement.hasRoom(follower, heapBytes)
-                && (followTopics > 0 || index.openSplits().stream()
-                        .filter(split -> split.kind() != Split.Kind.REBALANCE)
-                        .flatMap(split -> split.moving().stream())
-                        .noneMatch(child -> child.destination().equals(follower.incarnation())));
+                && (followTopics > 0
+                        || index.openSplits().stream()
+                                .filter(split -> split.kind() != Split.Kind.REBALANCE)
+                                .flatMap(split -> split.moving().stream())
+                                .noneMatch(child -> child.destination().equals(follower.incarnation())));
     }
 
     private void order(Member follower, Incarnation writer, TableIndex index) {

@@ -115,7 +115,8 @@ public final class HeirPlanner {
                     .filter(follower -> !failureDetector.isRetiring(follower)
                             && !failureDetector.lacksStore(follower.incarnation())
                             && placement.hasRoomWithReserve(follower, bytes))
-                    .findFirst().orElse(self);
+                    .findFirst()
+                    .orElse(self);
             return share(dead, List.of(heir), Map.of(), index, placement);
         }
         Map<Long, Member> planned = new HashMap<>(warned.getOrDefault(dead, Map.of()));
@@ -214,7 +215,10 @@ public final class HeirPlanner {
                 long bytes = loads.heapBytesOf(partition);
                 // A follower is worth more than the split that its child would have to leave.
                 Predicate<Member> apart = apartFromHandOver(partition, index)
-                        .or(member -> failureDetector.followedBy(member.incarnation()).equals(dead) && heirs.contains(member) && !partition.isGivenBy(member.incarnation()))
+                        .or(member ->
+                                failureDetector.followedBy(member.incarnation()).equals(dead)
+                                        && heirs.contains(member)
+                                        && !partition.isGivenBy(member.incarnation()))
                         .and(member -> !failureDetector.gotStuckOn(partition, member.id()));
                 // Its own node has held it before, so needs no margin for a wrong guess. A hot suspect and its
                 // neighbours still count as fit, but have enough to do without reading its log.

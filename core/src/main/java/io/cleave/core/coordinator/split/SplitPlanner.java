@@ -136,7 +136,8 @@ public final class SplitPlanner {
                         .reversed())
                 .toList()) {
             Member member = followerFor(piece, chosen)
-                    .or(() -> placement.destination(index.memberOf(parent.owner()), chosen, weightOf(piece), heapBytesOf(piece)))
+                    .or(() -> placement.destination(
+                            index.memberOf(parent.owner()), chosen, weightOf(piece), heapBytesOf(piece)))
                     .orElseThrow(() -> noDestination(piece));
             chosen.add(member);
             destinations.put(piece, member.incarnation());
@@ -144,17 +145,16 @@ public final class SplitPlanner {
         return destinations;
     }
 
-    /** One that would still carry less than the source does now. */
+    /** Having the topics already is worth half the child's weight. */
     private Optional<Member> followerFor(Slice piece, List<Member> chosen) {
-        Member source = index.memberOf(parent.owner());
-        Optional<Member> follower = (prefersFollowers ? placement.lightestFirst() : List.<Member>of())
-                .stream()
-                        .filter(member -> failureDetector.followedBy(member.incarnation()).equals(parent.owner())
-                                && !chosen.contains(member)
-                                && !failureDetector.isRetiring(member)
-                                && placement.hasRoom(member, heapBytesOf(piece))
-                                && placement.weightOf(member) + weightOf(piece) < placement.weightOf(source))
-                        .findFirst();
+        List<Member> lightestFirst = prefersFollowers ? placement.lightestFirst() : List.of();
+        Optional<Member> follower = lightestFirst.stream()
+                .filter(member -> failureDetector.followedBy(member.incarnation()).equals(parent.owner())
+                        && !chosen.contains(member)
+                        && !failureDetector.isRetiring(member)
+                        && placement.hasRoom(member, heapBytesOf(piece))
+                        && placement.weightOf(member) <= placement.weightOf(lightestFirst.get(0)) + weightOf(piece) / 2)
+                .findFirst();
         follower.ifPresent(member -> placement.give(member, weightOf(piece), heapBytesOf(piece)));
         return follower;
     }

@@ -23,7 +23,12 @@ public record CoordinatorSettings(
         int followAbove,
         int followTopics) {
     public CoordinatorSettings(
-            Duration nodeTimeout, Duration grace, Duration splitDeadline, int foundingNodes, int hotAbove, int followAbove) {
+            Duration nodeTimeout,
+            Duration grace,
+            Duration splitDeadline,
+            int foundingNodes,
+            int hotAbove,
+            int followAbove) {
         this(nodeTimeout, grace, splitDeadline, foundingNodes, hotAbove, followAbove, 0);
     }
 

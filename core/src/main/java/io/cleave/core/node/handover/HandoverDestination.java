@@ -1,21 +1,20 @@
 package io.cleave.core.node.handover;
 
-import io.cleave.core.ordering.Tenure;
 import io.cleave.core.item.ItemMap;
-import io.cleave.core.node.state.Continuation;
-import io.cleave.core.node.state.NodeSettings;
-import io.cleave.core.node.recovery.ContinuedReplays;
-import io.cleave.core.node.recovery.Estate;
-import java.util.stream.Stream;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.metrics.LatencyTotal;
 import io.cleave.core.node.recovery.Checkpointer;
+import io.cleave.core.node.recovery.ContinuedReplays;
+import io.cleave.core.node.recovery.Estate;
 import io.cleave.core.node.recovery.PreviousLog;
 import io.cleave.core.node.recovery.ReplayCache;
+import io.cleave.core.node.state.Continuation;
 import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.NodeEnvironment;
+import io.cleave.core.node.state.NodeSettings;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.node.state.Stage;
+import io.cleave.core.ordering.Tenure;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Handover;
 import io.cleave.core.ring.HashRange;
@@ -31,6 +30,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps an {@link Intake} going for everything that the table sends this way, and adopts each when it is ready. */
@@ -130,7 +130,9 @@ public final class HandoverDestination {
                 Partition partition = owned.partition();
                 Intake intake = task.intake();
                 intake.estate().ifPresentOrElse(estate -> serve(owned, estate, intake), () -> adopt(owned, intake));
-                wakeAt = state.continuations.oldest().isPresent() ? environment.clock().nanos() : wakeAt;
+                wakeAt = state.continuations.oldest().isPresent()
+                        ? environment.clock().nanos()
+                        : wakeAt;
                 cutIfFull();
                 onAdopted.accept(partition);
             }
@@ -142,7 +144,9 @@ public final class HandoverDestination {
     /** Whether the lease holder is following a copy's progress. */
     public boolean isTaking() {
         return !state.stages.isEmpty()
-                || (!tasks.isEmpty() && tasks.values().stream().anyMatch(task -> task.intake().followsLog()));
+                || (!tasks.isEmpty()
+                        && tasks.values().stream()
+                                .anyMatch(task -> task.intake().followsLog()));
     }
 
     /** An heir may take in hundreds of partitions at once, and a chunk of each would be more than an entry can hold. */
@@ -220,7 +224,9 @@ public final class HandoverDestination {
                         state.log.entriesCut()),
                 () -> reportWhenDurable(local, pauseMicros));
         long recordedFor = estate.recordedForNanos();
-        long unrecordedUntil = recordedFor == Long.MAX_VALUE ? Tenure.NEVER : environment.clock().nanos() - recordedFor;
+        long unrecordedUntil = recordedFor == Long.MAX_VALUE
+                ? Tenure.NEVER
+                : environment.clock().nanos() - recordedFor;
         take(local, estate.items(), unrecordedUntil, pauseMicros);
         environment.events().accept("serves partition " + partition.id() + " at epoch " + partition.epoch());
     }
@@ -245,8 +251,6 @@ public final class HandoverDestination {
 
     private Intake intakeOf(long partition, HashRange range) {
         Task running = tasks.get(partition);
-        return running != null
-                ? running.intake()
-                : new Intake(shared, partition, range);
+        return running != null ? running.intake() : new Intake(shared, partition, range);
     }
 }

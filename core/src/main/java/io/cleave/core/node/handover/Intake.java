@@ -1,20 +1,16 @@
 package io.cleave.core.node.handover;
 
-import io.cleave.core.lifecycle.Losses;
-import io.cleave.core.table.FormatLevel;
-import io.cleave.core.node.state.NodeSettings;
-import io.cleave.core.node.recovery.ContinuedReplays;
-import io.cleave.core.node.recovery.Estate;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import io.cleave.core.Units;
 import io.cleave.core.item.ItemMap;
-import io.cleave.core.node.handover.LineageCheck.Verdict;
+import io.cleave.core.lifecycle.Losses;
 import io.cleave.core.node.recovery.Checkpointer;
+import io.cleave.core.node.recovery.ContinuedReplays;
+import io.cleave.core.node.recovery.Estate;
 import io.cleave.core.node.recovery.Replay;
 import io.cleave.core.node.recovery.ReplayCache;
 import io.cleave.core.node.state.CopyCursor;
 import io.cleave.core.node.state.NodeEnvironment;
+import io.cleave.core.node.state.NodeSettings;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.node.state.Stage;
 import io.cleave.core.node.state.Transfer;
@@ -22,11 +18,14 @@ import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Handover;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Child;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Tenure;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -221,7 +220,10 @@ final class Intake {
         }
         if (estate != null && !links.isEmpty()) {
             LineageCheck.Link link = links.remove();
-            environment.events().accept("continues partition " + partition + " with the log of " + link.tenure().holder());
+            environment
+                    .events()
+                    .accept("continues partition " + partition + " with the log of "
+                            + link.tenure().holder());
             applying = shared.continued().apply(link.replay(), link.continuation(), estate);
             estate = null;
         }

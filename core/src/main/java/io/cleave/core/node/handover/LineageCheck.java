@@ -1,16 +1,16 @@
 package io.cleave.core.node.handover;
 
-import io.cleave.core.node.state.Continuation;
-import java.util.Optional;
-import java.util.Objects;
-import java.util.ArrayList;
-import java.util.List;
 import io.cleave.core.node.recovery.Replay;
 import io.cleave.core.node.recovery.ReplayCache;
+import io.cleave.core.node.state.Continuation;
 import io.cleave.core.node.state.Transfer;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Table;
 import io.cleave.core.table.Tenure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 
 /**
  * Tells which closed logs in a partition's lineage hold its range.

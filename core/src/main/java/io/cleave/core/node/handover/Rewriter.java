@@ -43,7 +43,9 @@ final class Rewriter {
         if (began >= restUntilNanos) {
             long until = state.log.bytesAdded() + stepBytes;
             // An heir may have hundreds of small partitions.
-            for (; open != null && state.log.bytesAdded() < until; open = state.continuations.oldest().orElse(null)) {
+            for (;
+                    open != null && state.log.bytesAdded() < until;
+                    open = state.continuations.oldest().orElse(null)) {
                 checkpointer.rewrite(open, until - state.log.bytesAdded());
             }
             steps++;

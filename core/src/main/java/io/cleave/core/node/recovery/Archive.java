@@ -2,9 +2,7 @@ package io.cleave.core.node.recovery;
 
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Incarnation;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /** All that a {@link ReplayCache} knows of one log. */
 final class Archive {

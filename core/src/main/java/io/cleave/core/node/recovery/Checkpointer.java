@@ -1,12 +1,12 @@
 package io.cleave.core.node.recovery;
 
-import io.cleave.core.node.state.Continuations;
 import io.cleave.core.Clock;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.item.ItemCodec;
 import io.cleave.core.lifecycle.Losses;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.RecordKind;
+import io.cleave.core.node.state.Continuations;
 import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.NodeSettings;
 import io.cleave.core.node.state.OwnerState;
@@ -174,8 +174,8 @@ public final class Checkpointer {
         }
         paidUpToSize = size();
         if (sweeps.isEmpty()) {
-            covered.forEach(each ->
-                    state.continuations.wrote(each, each.record.range().last()));
+            covered.forEach(
+                    each -> state.continuations.wrote(each, each.record.range().last()));
             log.replayMayStartAt(beganAtEntry);
             if (isUrgent) {
                 isUrgent = false;
@@ -250,7 +250,9 @@ public final class Checkpointer {
                 : stage.writeSome(sweep.left().first(), bytes);
         if (through < sweep.left().last()) {
             if (isAllThatIsLeft(sweep)) {
-                bookmarks.passed(through, log.entriesCut(), size()).stream().filter(entry -> entry <= state.continuations.firstEntryNeeded()).forEach(log::replayMayStartAt);
+                bookmarks.passed(through, log.entriesCut(), size()).stream()
+                        .filter(entry -> entry <= state.continuations.firstEntryNeeded())
+                        .forEach(log::replayMayStartAt);
             }
             sweeps.addFirst(
                     new Sweep(stage, new HashRange(through + 1, sweep.left().last())));
@@ -273,7 +275,9 @@ public final class Checkpointer {
         long nowNanos = clock.nanos();
         long through = state.topics.scanWhole(range, 0, (item, stamp) -> {
             // A sealed range must stay as it is, since its next owner's log may continue it.
-            if (item instanceof Topic topic && state.serves(topic.hash()) && topic.forgetIdleProducers(wallMillis, nowNanos)) {
+            if (item instanceof Topic topic
+                    && state.serves(topic.hash())
+                    && topic.forgetIdleProducers(wallMillis, nowNanos)) {
                 state.topics.put(topic, stamp);
             }
             state.tenures.advanceChanges(item, stamp, nowNanos);

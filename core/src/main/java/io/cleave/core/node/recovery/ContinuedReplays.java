@@ -121,7 +121,8 @@ public final class ContinuedReplays {
         new LogScan(environment.logs(), pass.logId, environment.background())
                 .forwards(pass.next, pass.end, (entry, bytes) -> {
                     bytes.ifPresentOrElse(
-                            left -> Bugs.guarded(() -> replay.apply(entry, left)).run(),
+                            left -> Bugs.guarded(() -> replay.apply(entry, left))
+                                    .run(),
                             () -> replay.passOver(entry, new ItemMap()));
                     pass.next = entry + 1;
                     return true;

@@ -1,16 +1,16 @@
 package io.cleave.core.node.recovery;
 
-import org.jspecify.annotations.Nullable;
-import io.cleave.core.ring.HashRanges;
-import io.cleave.core.ring.HashRange;
-import io.cleave.core.table.Partition;
-import java.util.function.Predicate;
-import java.util.List;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.protocol.Control;
+import io.cleave.core.ring.HashRange;
+import io.cleave.core.ring.HashRanges;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Partition;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a replay of one busy node's log a moment behind its writer. If that node fails, this one inherits with only the

@@ -1,6 +1,5 @@
 package io.cleave.core.node.recovery;
 
-import io.cleave.core.node.state.Continuation;
 import io.cleave.core.Invariant;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.group.Group;
@@ -9,6 +8,7 @@ import io.cleave.core.item.ItemMap;
 import io.cleave.core.log.EntryHeader;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.log.RecordPosition;
+import io.cleave.core.node.state.Continuation;
 import io.cleave.core.node.state.CopyCursor;
 import io.cleave.core.node.state.Transfer;
 import io.cleave.core.node.state.TransferLog;
@@ -442,9 +442,7 @@ public final class Replay {
         List<HashRange> left = wanted.toList().stream()
                 .flatMap(range -> kept.toList().stream().filter(range::overlaps).map(range::intersection))
                 .toList();
-        wanted.toList().stream()
-                .flatMap(range -> without(range, left).stream())
-                .forEach(topics::cutOut);
+        wanted.toList().stream().flatMap(range -> without(range, left).stream()).forEach(topics::cutOut);
         wanted = new HashRanges(left);
         limit.recount(topics);
     }

@@ -1,6 +1,5 @@
 package io.cleave.core.node.recovery;
 
-import java.util.stream.Stream;
 import io.cleave.core.item.ItemMap;
 import io.cleave.core.log.RecordPosition;
 import io.cleave.core.node.state.Continuation;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

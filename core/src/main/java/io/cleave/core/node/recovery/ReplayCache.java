@@ -1,24 +1,24 @@
 package io.cleave.core.node.recovery;
 
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import io.cleave.core.ring.HashRanges;
-import java.util.function.BiConsumer;
 import io.cleave.core.Bugs;
 import io.cleave.core.Futures;
 import io.cleave.core.log.Logs;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.ring.HashRanges;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Tenure;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -240,7 +240,8 @@ public final class ReplayCache {
     }
 
     void discardReadAhead(Incarnation writer) {
-        archives.computeIfPresent(writer, (unused, archive) -> archive.closing || archive.reading || isNeeded(archive) ? archive : null);
+        archives.computeIfPresent(
+                writer, (unused, archive) -> archive.closing || archive.reading || isNeeded(archive) ? archive : null);
     }
 
     /** Null if it is being read or closed, or if there is no room for it. */
@@ -309,7 +310,8 @@ public final class ReplayCache {
                 durable.thenCompose(end -> (hasFailed ? replayer.advance(sofar, end) : replayer.keepUp(sofar, end))
                         .thenApply(replay -> end)),
                 (end, failure) -> {
-                    archive.pursuit.ended(end != null && end > 0, environment.clock().nanos());
+                    archive.pursuit.ended(
+                            end != null && end > 0, environment.clock().nanos());
                     whenRead.run();
                 });
     }
@@ -355,7 +357,9 @@ public final class ReplayCache {
     /** The changes to a continued range have to be applied again, to what its earlier holder had. */
     private CompletableFuture<Replay> withEarlierHolders(Replay cutShort, long end) {
         return !cutShort.hasOpenContinuation() || end < cutShort.next()
-                ? new EarlierHolders(environment.logs(), replayer, cutShort).find().thenApply(cutShort::withEarlier)
+                ? new EarlierHolders(environment.logs(), replayer, cutShort)
+                        .find()
+                        .thenApply(cutShort::withEarlier)
                 : new Salvage(replayer, cutShort, end).runWithEarlierHolders(environment.logs());
     }
 

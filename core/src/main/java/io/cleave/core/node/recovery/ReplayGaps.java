@@ -1,6 +1,5 @@
 package io.cleave.core.node.recovery;
 
-import java.util.Objects;
 import io.cleave.core.item.ItemMap;
 import io.cleave.core.log.EntryHeader;
 import io.cleave.core.log.RecordPosition;
@@ -14,6 +13,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 

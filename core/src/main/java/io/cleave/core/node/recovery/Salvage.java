@@ -1,11 +1,11 @@
 package io.cleave.core.node.recovery;
 
-import io.cleave.core.log.RecordPosition;
 import io.cleave.core.Futures;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.item.ItemMap;
 import io.cleave.core.log.EntryHeader;
 import io.cleave.core.log.Logs;
+import io.cleave.core.log.RecordPosition;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -42,7 +42,8 @@ final class Salvage {
     CompletableFuture<Replay> runWithEarlierHolders(Logs logs) {
         return run().thenCompose(damaged -> new EarlierHolders(logs, replayer, damaged).find())
                 .thenCompose(earlier -> applyWhatIsLeft(earlier)
-                        .thenApply(whole -> !whole.hasGaps() && whole.hasOpenContinuation() ? whole.withEarlier(earlier) : whole))
+                        .thenApply(whole ->
+                                !whole.hasGaps() && whole.hasOpenContinuation() ? whole.withEarlier(earlier) : whole))
                 .whenComplete((whole, failure) -> {
                     if (failure != null) {
                         replay.clear();

@@ -42,7 +42,8 @@ public record NodeSettings(
                 0,
                 4 << 20,
                 RewriteLimits.of(USUAL_MEMORY),
-                ProducerEpoch.LAST_EPOCH, false);
+                ProducerEpoch.LAST_EPOCH,
+                false);
     }
 
     public static NodeSettings of(Duration linger, Duration checkpointAge) {
@@ -59,7 +60,8 @@ public record NodeSettings(
                 relayAbove,
                 relayBytes,
                 RewriteLimits.of(other),
-                lastEpoch, continuesLogs);
+                lastEpoch,
+                continuesLogs);
     }
 
     public NodeSettings withRelayAbove(int requestsPerSecond) {
@@ -72,26 +74,63 @@ public record NodeSettings(
                 requestsPerSecond,
                 relayBytes,
                 rewrites,
-                lastEpoch, continuesLogs);
+                lastEpoch,
+                continuesLogs);
     }
 
     public NodeSettings withRelayBytes(int bytes) {
         return new NodeSettings(
-                linger, checkpointBytes, checkpointAge, chunkTopics, memory, relayAbove, bytes, rewrites, lastEpoch, continuesLogs);
+                linger,
+                checkpointBytes,
+                checkpointAge,
+                chunkTopics,
+                memory,
+                relayAbove,
+                bytes,
+                rewrites,
+                lastEpoch,
+                continuesLogs);
     }
 
     public NodeSettings withRewrites(RewriteLimits other) {
         return new NodeSettings(
-                linger, checkpointBytes, checkpointAge, chunkTopics, memory, relayAbove, relayBytes, other, lastEpoch, continuesLogs);
+                linger,
+                checkpointBytes,
+                checkpointAge,
+                chunkTopics,
+                memory,
+                relayAbove,
+                relayBytes,
+                other,
+                lastEpoch,
+                continuesLogs);
     }
 
     public NodeSettings withLastEpoch(int epoch) {
         return new NodeSettings(
-                linger, checkpointBytes, checkpointAge, chunkTopics, memory, relayAbove, relayBytes, rewrites, epoch, continuesLogs);
+                linger,
+                checkpointBytes,
+                checkpointAge,
+                chunkTopics,
+                memory,
+                relayAbove,
+                relayBytes,
+                rewrites,
+                epoch,
+                continuesLogs);
     }
 
     public NodeSettings continuingLogs(boolean on) {
         return new NodeSettings(
-                linger, checkpointBytes, checkpointAge, chunkTopics, memory, relayAbove, relayBytes, rewrites, lastEpoch, on);
+                linger,
+                checkpointBytes,
+                checkpointAge,
+                chunkTopics,
+                memory,
+                relayAbove,
+                relayBytes,
+                rewrites,
+                lastEpoch,
+                on);
     }
 }

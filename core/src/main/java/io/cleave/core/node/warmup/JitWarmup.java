@@ -184,7 +184,8 @@ public final class JitWarmup implements Clock, Broker.Watcher {
                 new Owner(
                         incarnation,
                         environment,
-                        new NodeSettings(Duration.ofMillis(5), 256 << 10, Duration.ofHours(1), 512).continuingLogs(continuesLogs),
+                        new NodeSettings(Duration.ofMillis(5), 256 << 10, Duration.ofHours(1), 512)
+                                .continuingLogs(continuesLogs),
                         new NodeLatencies()));
         return member(incarnation, true);
     }

@@ -1,0 +1,146 @@
+package io.cleave.core.sim;
+
+import static io.cleave.core.sim.World.MS;
+import static io.cleave.core.sim.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.protocol.Handover;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Partition;
+import io.cleave.core.table.Phase;
+import io.cleave.core.table.Split;
+import io.cleave.core.topic.Outcome;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** One partition, whose owners serve it before they have rewritten it. The simulator's checks judge what each of them has. */
+class ContinuationTest {
+    private static final ClusterShape PLAIN = ClusterShape.plain();
+    private static final ClusterShape ONE_LARGE_PARTITION =
+            new ClusterShape(6, 6, 2, 1, 1500, Duration.ZERO, PLAIN.limits(), PLAIN.patience()).continuingLogs();
+
+    @Test
+    void aMoveToTheFollowerReadsOnlyTheLastEntriesAndAsksTheSourceForNoTopic() {
+        whileFollowed(s -> {
+            List<Handover.Chunk> chunks = new ArrayList<>();
+            s.wire.tap(packet -> {
+                if (packet.message() instanceof Handover.Chunk chunk) {
+                    chunks.add(chunk);
+                }
+            });
+            Incarnation source = partition(s).owner();
+            FakeLogs logs = s.cluster.fakeLogs();
+            long writtenBefore = logs.entriesWritten(source);
+            s.world.runFor(200 * MS);
+            long readBefore = logs.entriesRead(source);
+
+            move(s);
+            s.runTo(ProtocolStep.SERVING);
+
+            assertThat(chunks).isEmpty();
+            assertThat(logs.entriesRead(source) - readBefore)
+                    .isLessThanOrEqualTo(logs.entriesWritten(source) - writtenBefore);
+            assertServesBeforeItIsSettled(s);
+        });
+    }
+
+    @Test
+    void threeOwnersInARowDieWhileTheyRewrite() {
+        whileFollowed(s -> {
+            move(s);
+            for (int deaths = 1; deaths <= 3; deaths++) {
+                s.runTo(ProtocolStep.SERVING);
+                assertServesBeforeItIsSettled(s);
+                assertThat(partition(s).lineage()).hasSize(deaths);
+                killOwner(s);
+            }
+            s.runTo(ProtocolStep.CONTINUED_AGAIN);
+        });
+    }
+
+    @Test
+    void theSourceDiesAfterItsSealAndThenTheNewOwner() {
+        whileFollowed(s -> {
+            NodeHost source = s.cluster.hostOf(partition(s).owner());
+            move(s);
+            s.runTo(ProtocolStep.SERVING);
+            source.crash();
+            assertServesBeforeItIsSettled(s);
+            killOwner(s);
+            s.runTo(ProtocolStep.CONTINUED_AGAIN);
+        });
+    }
+
+    @Test
+    void aSourceThatDoesNotSealIsFencedAndItsDestinationIsNot() {
+        whileFollowed(s -> {
+            Incarnation source = partition(s).owner();
+            s.loseSealRequests();
+            move(s);
+            Incarnation destination = s.child().destination();
+            s.runTo(ProtocolStep.SOURCE_FENCED);
+            s.awaitPhase(Phase.DONE);
+            assertThat(s.table().isLive(source)).isFalse();
+            assertThat(partition(s).owner()).isEqualTo(destination);
+        });
+    }
+
+    @Test
+    void aHeldSplitCanBeAbortedAndLeavesTheFollowerItsReplay() {
+        whileFollowed(s -> {
+            Incarnation source = partition(s).owner();
+            s.start(new OperatorRequest.Move(partition(s).id(), List.of(), terms(true), false));
+            s.runTo(ProtocolStep.CAUGHT_UP);
+            s.world.runFor(SECOND);
+            s.ask(new OperatorRequest.Abort(s.split().id(), "operator"));
+            s.awaitPhase(Phase.ABORTED);
+            assertThat(partition(s).owner()).isEqualTo(source);
+
+            FakeLogs logs = s.cluster.fakeLogs();
+            long writtenBefore = logs.entriesWritten(source);
+            s.world.runFor(200 * MS);
+            long readBefore = logs.entriesRead(source);
+            killOwner(s);
+            s.runTo(ProtocolStep.SERVING);
+            assertThat(logs.entriesRead(source) - readBefore)
+                    .isLessThanOrEqualTo(logs.entriesWritten(source) - writtenBefore + 3);
+        });
+    }
+
+    private static void assertServesBeforeItIsSettled(Scenario s) {
+        String topic = s.cluster.traffic.topics().get(0);
+        assertThat(s.append(s.ownerOf(topic), topic)).isEqualTo(Outcome.OK);
+        assertThat(partition(s).isSettled()).isFalse();
+    }
+
+    private static void killOwner(Scenario s) {
+        NodeHost owner = s.cluster.hostOf(partition(s).owner());
+        owner.crash();
+        s.cluster.showVanishing(owner);
+    }
+
+    private static void move(Scenario s) {
+        s.start(new OperatorRequest.Move(partition(s).id(), List.of(), terms(false), false));
+    }
+
+    private static Split.Terms terms(boolean held) {
+        return new Split.Terms(0, held, Split.Terms.NO_NEIGHBOUR, "operator", "");
+    }
+
+    private static Partition partition(Scenario s) {
+        return s.table().partitions().get(0);
+    }
+
+    private static void whileFollowed(Consumer<Scenario> script) {
+        Scenario.idle(ONE_LARGE_PARTITION, s -> {
+            s.cluster.traffic.start(10 * MS, 3);
+            s.runTo(ProtocolStep.FOLLOWING);
+            s.world.runFor(3 * SECOND);
+            script.accept(s);
+        });
+    }
+}
