@@ -149,11 +149,13 @@ public final class SplitPlanner {
     private Optional<Member> followerFor(Slice piece, List<Member> chosen) {
         List<Member> lightestFirst = prefersFollowers ? placement.lightestFirst() : List.of();
         Optional<Member> follower = lightestFirst.stream()
-                .filter(member -> failureDetector.followedBy(member.incarnation()).equals(parent.owner())
-                        && !chosen.contains(member)
-                        && !failureDetector.isRetiring(member)
-                        && placement.hasRoom(member, heapBytesOf(piece))
-                        && placement.weightOf(member) <= placement.weightOf(lightestFirst.get(0)) + weightOf(piece) / 2)
+                .filter(member ->
+                        failureDetector.followedBy(member.incarnation()).equals(parent.owner())
+                                && !chosen.contains(member)
+                                && !failureDetector.isRetiring(member)
+                                && placement.hasRoom(member, heapBytesOf(piece))
+                                && placement.weightOf(member)
+                                        <= placement.weightOf(lightestFirst.get(0)) + weightOf(piece) / 2)
                 .findFirst();
         follower.ifPresent(member -> placement.give(member, weightOf(piece), heapBytesOf(piece)));
         return follower;
