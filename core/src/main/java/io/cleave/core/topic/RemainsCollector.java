@@ -119,6 +119,11 @@ public final class RemainsCollector {
         }
     }
 
+    /** The log's next batches follow on from another log's, in whichever life that left the partition. */
+    public void continued() {
+        logEnds();
+    }
+
     public void logEnds() {
         entriesAreMissing();
         isInLife = false;
@@ -136,8 +141,17 @@ public final class RemainsCollector {
         }
         unproved.stream()
                 .filter(this::isProved)
-                .forEach(each -> each.pieces().values().forEach(piece -> put(indexed, piece)));
+                .flatMap(each -> each.pieces().values().stream())
+                .forEach(this::putUnlessSuperseded);
         return new Remains(List.copyOf(indexed.values()), blocks.result());
+    }
+
+    /** A run that is proved only at the end comes out of turn, after the later uses of its offsets. */
+    private void putUnlessSuperseded(Remains.Piece piece) {
+        if (overlapping(indexed, piece).values().stream()
+                .allMatch(other -> other.position().compareTo(piece.position()) < 0)) {
+            put(indexed, piece);
+        }
     }
 
     private boolean isProved(Run some) {
@@ -150,11 +164,15 @@ public final class RemainsCollector {
         return new RecordPosition(position.logId(), position.entry(), 0);
     }
 
-    /** After an earlier loss, offsets may have been given out again. The later use counts. */
+    /** After an earlier loss or a restore, offsets may have been given out again. The later use counts. */
     private static void put(NavigableMap<Long, Remains.Piece> pieces, Remains.Piece piece) {
+        overlapping(pieces, piece).clear();
+        pieces.put(piece.from(), piece);
+    }
+
+    private static Map<Long, Remains.Piece> overlapping(NavigableMap<Long, Remains.Piece> pieces, Remains.Piece piece) {
         Map.Entry<Long, Remains.Piece> before = pieces.lowerEntry(piece.from());
         long from = before != null && before.getValue().to() > piece.from() ? before.getKey() : piece.from();
-        pieces.subMap(from, piece.to()).clear();
-        pieces.put(piece.from(), piece);
+        return pieces.subMap(from, piece.to());
     }
 }

@@ -347,6 +347,7 @@ public final class Replay {
     /** For a hash that it covers, and whose item still exists. False only if the writer never had that. */
     boolean mayHaveHeld(long hash) {
         return topics.item(hash) != null
+                || bases.met().anyMatch(continuation -> continuation.range().contains(hash))
                 || transfers.size() >= TransferLog.MAX_KEPT
                 || transfers.stream().anyMatch(transfer -> transfer.range().contains(hash));
     }

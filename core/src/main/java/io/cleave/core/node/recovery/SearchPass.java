@@ -1,5 +1,6 @@
 package io.cleave.core.node.recovery;
 
+import io.cleave.core.node.state.Continuation;
 import io.cleave.core.Futures;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.item.ItemCodec;
@@ -121,6 +122,14 @@ final class SearchPass {
             case STAGED -> {
                 record.varint();
                 collectCopies(record, true);
+            }
+            case CONTINUE -> {
+                Continuation continuation = Continuation.read(record);
+                collectors.forEach((hash, collector) -> {
+                    if (continuation.entry() == position.entry() && continuation.range().contains(hash)) {
+                        collector.continued();
+                    }
+                });
             }
             default -> {}
         }
