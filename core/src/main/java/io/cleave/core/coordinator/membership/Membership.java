@@ -43,6 +43,11 @@ public final class Membership {
     private final Network network;
     private final Map<Integer, Application> asking = new TreeMap<>();
 
+    /** Found once for each table, since in a restart every node applies. */
+    private List<Member> olderBuilds = List.of();
+
+    private long olderBuildsAsOf = -1;
+
     public Membership(TermClock time, FailureDetector failureDetector, DiskAdmission disks, Network network) {
         this.time = time;
         this.failureDetector = failureDetector;
@@ -194,7 +199,11 @@ public final class Membership {
         if (OlderBuilds.include(applicant)) {
             return Optional.of("node " + applicant.id() + " " + OlderBuilds.ADVICE);
         }
-        return OlderBuilds.liveIn(table).stream()
+        if (olderBuildsAsOf != table.version()) {
+            olderBuildsAsOf = table.version();
+            olderBuilds = OlderBuilds.liveIn(table);
+        }
+        return olderBuilds.stream()
                 .filter(listed -> !hasSuccessor(listed, table))
                 .findFirst()
                 .map(listed -> "node " + listed.id() + " hasn't come back yet, and its last run " + OlderBuilds.ADVICE);
