@@ -42,6 +42,8 @@ class RemainsCollectorTest {
 
     private void show(long offset, int records, RecordPosition position, long stamp) {
         collector.batch(
-                new AppendRecord(TOPIC.hash(), offset, records, Append.NO_PRODUCER, 0, 0, Append.NO_DIGEST), position, stamp);
+                new AppendRecord(TOPIC.hash(), offset, records, Append.NO_PRODUCER, 0, 0, Append.NO_DIGEST),
+                position,
+                stamp);
     }
 }

@@ -72,10 +72,11 @@ public final class Failover {
             return;
         }
         Placement placement = new Placement(index, failureDetector, loads);
+        List<Member> followers = heirPlanner.followers(index);
         ready.entrySet().stream()
                 .sorted(Map.Entry.<Incarnation, Double>comparingByValue().reversed())
                 .takeWhile(next -> !draft.isFull())
-                .forEachOrdered(next -> bequeath(next.getKey(), draft, index, placement));
+                .forEachOrdered(next -> bequeath(next.getKey(), followers, draft, index, placement));
         if (draft.isEmpty()) {
             // The search for room has gone over every node for each of them, and would only fail again.
             pacing.visited(index.table().partitions().size());
@@ -117,8 +118,9 @@ public final class Failover {
         return anyFit ? Optional.empty() : Optional.of("any node with a working log");
     }
 
-    private void bequeath(Incarnation dead, CommitDraft draft, TableIndex index, Placement placement) {
-        Map<Partition, Member> plan = heirPlanner.of(dead, index, placement);
+    private void bequeath(
+            Incarnation dead, List<Member> followers, CommitDraft draft, TableIndex index, Placement placement) {
+        Map<Partition, Member> plan = heirPlanner.of(dead, followers, index, placement);
         int owned = index.ownedBy(dead).size();
         if (plan.size() < owned) {
             withoutRoom.add(dead);

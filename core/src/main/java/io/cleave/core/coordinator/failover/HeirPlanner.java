@@ -106,12 +106,12 @@ public final class HeirPlanner {
      * would kill one heir after another. Only its own node is always given it back. That has forgotten all it had, so a
      * follower goes before it.
      */
-    Map<Partition, Member> of(Incarnation dead, TableIndex index, Placement placement) {
+    Map<Partition, Member> of(Incarnation dead, List<Member> followers, TableIndex index, Placement placement) {
         Member self = index.memberOf(dead);
         if (failureDetector.isFit(self.incarnation()) && !self.draining()) {
             long bytes =
                     index.ownedBy(dead).stream().mapToLong(loads::heapBytesOf).sum();
-            Member heir = followersAmong(index.table().members(), dead)
+            Member heir = followersAmong(followers, dead)
                     .filter(follower -> !failureDetector.isRetiring(follower)
                             && !failureDetector.lacksStore(follower.incarnation())
                             && placement.hasRoomWithReserve(follower, bytes))
@@ -125,6 +125,14 @@ public final class HeirPlanner {
         List<Member> ready =
                 fit.stream().filter(new HashSet<>(planned.values())::contains).toList();
         return share(dead, ready.isEmpty() ? followerOr(fit, dead) : ready, planned, index, placement);
+    }
+
+    /** The nodes that follow any log. They are found once for all the dead, who in a restart are all the nodes. */
+    List<Member> followers(TableIndex index) {
+        return index.table().members().stream()
+                .filter(member ->
+                        !failureDetector.followedBy(member.incarnation()).equals(Incarnation.NONE))
+                .toList();
     }
 
     /** How many suspects were heard again before they could be evicted. */

@@ -276,7 +276,7 @@ public final class Checkpointer {
         long through = state.topics.scanWhole(range, 0, (item, stamp) -> {
             // A sealed range must stay as it is, since its next owner's log may continue it.
             if (item instanceof Topic topic
-                    && state.serves(topic.hash())
+                    && !state.hasSealed(topic.hash())
                     && topic.forgetIdleProducers(wallMillis, nowNanos)) {
                 state.topics.put(topic, stamp);
             }

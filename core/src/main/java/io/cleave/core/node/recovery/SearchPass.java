@@ -1,6 +1,5 @@
 package io.cleave.core.node.recovery;
 
-import io.cleave.core.node.state.Continuation;
 import io.cleave.core.Futures;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.item.ItemCodec;
@@ -10,6 +9,7 @@ import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.log.RecordPosition;
 import io.cleave.core.log.Remains;
+import io.cleave.core.node.state.Continuation;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.topic.AppendRecord;
@@ -126,7 +126,8 @@ final class SearchPass {
             case CONTINUE -> {
                 Continuation continuation = Continuation.read(record);
                 collectors.forEach((hash, collector) -> {
-                    if (continuation.entry() == position.entry() && continuation.range().contains(hash)) {
+                    if (continuation.entry() == position.entry()
+                            && continuation.range().contains(hash)) {
                         collector.continued();
                     }
                 });

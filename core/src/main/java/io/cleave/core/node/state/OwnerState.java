@@ -74,6 +74,12 @@ public final class OwnerState {
         return local != null && local.isServing();
     }
 
+    /** Whether the hash is held here only because its next owner's adoption hasn't been recorded. */
+    public boolean hasSealed(long hash) {
+        LocalPartition local = partitionOf(hash);
+        return local != null && !local.isServing();
+    }
+
     /** The topic with this hash, unless it is deleted or isn't served here now. */
     public @Nullable Topic served(long hash) {
         Topic topic = serves(hash) ? topics.get(hash) : null;
