@@ -255,6 +255,8 @@ final class ControlMapper {
                 .setFailedReads(copyProgress.failedReads())
                 .setLackingBytes(copyProgress.lackingBytes())
                 .setFailure(copyProgress.failure())
+                .setAwaitsSeal(copyProgress.awaitsSeal())
+                .setServing(copyProgress.serving())
                 .build();
     }
 
@@ -266,7 +268,9 @@ final class ControlMapper {
                 proto.getCaughtUp(),
                 proto.getFailedReads(),
                 proto.getLackingBytes(),
-                proto.getFailure());
+                proto.getFailure(),
+                proto.getAwaitsSeal(),
+                proto.getServing());
     }
 
     private static ControlProto.Leaving toProto(Control.Leaving leaving) {

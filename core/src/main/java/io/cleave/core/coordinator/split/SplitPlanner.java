@@ -42,13 +42,17 @@ public final class SplitPlanner {
     private final FailureDetector failureDetector;
     private final PartitionLoads loads;
     private final Placement placement;
+    private final boolean prefersFollowers;
 
+    /** @param prefersFollowers whether a destination that follows the source's log has the topics already */
     public SplitPlanner(
             OperatorRequest.Start request,
             Partition parent,
             TableIndex index,
             FailureDetector failureDetector,
-            PartitionLoads loads) {
+            PartitionLoads loads,
+            boolean prefersFollowers) {
+        this.prefersFollowers = prefersFollowers;
         this.request = request;
         this.parent = parent;
         this.index = index;
@@ -131,13 +135,30 @@ public final class SplitPlanner {
                 .sorted(Comparator.comparingDouble((Slice each) -> each.load().total())
                         .reversed())
                 .toList()) {
-            Member member = placement
-                    .destination(index.memberOf(parent.owner()), chosen, weightOf(piece), heapBytesOf(piece))
+            Member member = followerFor(piece, chosen)
+                    .or(() -> placement.destination(
+                            index.memberOf(parent.owner()), chosen, weightOf(piece), heapBytesOf(piece)))
                     .orElseThrow(() -> noDestination(piece));
             chosen.add(member);
             destinations.put(piece, member.incarnation());
         }
         return destinations;
+    }
+
+    /** Having the topics already is worth half the child's weight. */
+    private Optional<Member> followerFor(Slice piece, List<Member> chosen) {
+        List<Member> lightestFirst = prefersFollowers ? placement.lightestFirst() : List.of();
+        Optional<Member> follower = lightestFirst.stream()
+                .filter(member ->
+                        failureDetector.followedBy(member.incarnation()).equals(parent.owner())
+                                && !chosen.contains(member)
+                                && !failureDetector.isRetiring(member)
+                                && placement.hasRoom(member, heapBytesOf(piece))
+                                && placement.weightOf(member)
+                                        <= placement.weightOf(lightestFirst.get(0)) + weightOf(piece) / 2)
+                .findFirst();
+        follower.ifPresent(member -> placement.give(member, weightOf(piece), heapBytesOf(piece)));
+        return follower;
     }
 
     private RefusedException noDestination(Slice piece) {

@@ -24,6 +24,7 @@ public final class OwnerState {
     public final LoadSample sample = new LoadSample();
     public final TransferLog transfers;
     public final Tenures tenures = new Tenures(this);
+    public final Continuations continuations = new Continuations(this);
     public final UnfedMembers unfed = new UnfedMembers(this);
 
     /** By partition id: metadata on its way in. */
@@ -71,6 +72,12 @@ public final class OwnerState {
     public boolean serves(long hash) {
         LocalPartition local = partitionOf(hash);
         return local != null && local.isServing();
+    }
+
+    /** Whether the hash is held here only because its next owner's adoption hasn't been recorded. */
+    public boolean hasSealed(long hash) {
+        LocalPartition local = partitionOf(hash);
+        return local != null && !local.isServing();
     }
 
     /** The topic with this hash, unless it is deleted or isn't served here now. */
