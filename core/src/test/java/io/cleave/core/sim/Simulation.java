@@ -23,6 +23,9 @@ final class Simulation {
     /** No other producer has this id. */
     private static final long DIRECT_PRODUCER = 1L << 40;
 
+    /** Their lanes wake every 5 ms while a batch waits, which makes a run dearer. */
+    private static final int SEEDS_PER_DIRECT_RUN = 20;
+
     private Simulation() {}
 
     static Reach run(long seed, @Nullable Consumer<String> trace) {
@@ -47,6 +50,7 @@ final class Simulation {
         cluster.traffic.touchAll();
         cluster.traffic.start(world.between(10 * MS, 2 * SECOND), world.random.nextInt(5));
         List<DirectProducer> direct = LongStream.of(Append.NO_PRODUCER, DIRECT_PRODUCER)
+                .filter(id -> seed % SEEDS_PER_DIRECT_RUN == 0)
                 .mapToObj(id -> new DirectProducer(cluster, id, id, cluster.traffic.topics()))
                 .toList();
         direct.forEach(each -> each.start(world.between(50 * MS, 2 * SECOND), world.between(SECOND, 20 * SECOND)));
