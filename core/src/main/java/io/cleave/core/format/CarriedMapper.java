@@ -14,6 +14,11 @@ final class CarriedMapper {
         var proto = CarriedProto.Carried.newBuilder();
         if (carried instanceof Carried.Errands errands) {
             proto.getErrandsBuilder().setId(errands.id()).addAllErrands(map(errands.errands(), CarriedMapper::toProto));
+        } else if (carried instanceof Carried.Recalls recalls) {
+            var all = proto.getRecallsBuilder().setId(recalls.id());
+            recalls.recalls()
+                    .forEach(
+                            each -> all.addRecallsBuilder().setHash(each.hash()).setBound(each.bound()));
         } else if (carried instanceof Carried.Replies replies) {
             proto.getRepliesBuilder()
                     .setId(replies.id())
@@ -28,6 +33,12 @@ final class CarriedMapper {
             case ERRANDS ->
                 new Carried.Errands(
                         proto.getErrands().getId(), map(proto.getErrands().getErrandsList(), CarriedMapper::fromProto));
+            case RECALLS ->
+                new Carried.Recalls(
+                        proto.getRecalls().getId(),
+                        map(
+                                proto.getRecalls().getRecallsList(),
+                                each -> new Carried.Recall(each.getHash(), each.getBound())));
             case REPLIES ->
                 new Carried.Replies(
                         proto.getReplies().getId(),

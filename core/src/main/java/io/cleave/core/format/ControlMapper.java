@@ -40,8 +40,10 @@ final class ControlMapper {
         } else if (control instanceof Control.RetentionPledge pledge) {
             proto.setRetentionPledge(RoundsMapper.toProto(pledge));
         } else if (control instanceof Control.CarrierNews news) {
-            proto.setCarrierNews(
-                    ControlProto.CarrierNews.newBuilder().setName(news.name()).setPartitions(news.partitions()));
+            proto.setCarrierNews(ControlProto.CarrierNews.newBuilder()
+                    .setName(news.name())
+                    .setPartitions(news.partitions())
+                    .setRetentionMs(news.retentionMs()));
         } else if (control instanceof Control.InZone placed) {
             proto.setInZone(ControlProto.InZone.newBuilder()
                     .setFrom(TableMapper.toProto(placed.from()))
@@ -85,7 +87,9 @@ final class ControlMapper {
             case LEAVING -> fromProto(proto.getLeaving());
             case CARRIER_NEWS ->
                 new Control.CarrierNews(
-                        proto.getCarrierNews().getName(), proto.getCarrierNews().getPartitions());
+                        proto.getCarrierNews().getName(),
+                        proto.getCarrierNews().getPartitions(),
+                        proto.getCarrierNews().getRetentionMs());
             case IN_ZONE ->
                 new Control.InZone(
                         TableMapper.fromProto(proto.getInZone().getFrom()),

@@ -374,6 +374,7 @@ final class DirectoryMapper {
             case OK -> DirectoryProto.Outcome.OUTCOME_OK;
             case NOT_OWNER -> DirectoryProto.Outcome.OUTCOME_NOT_OWNER;
             case DISK_FULL -> DirectoryProto.Outcome.OUTCOME_DISK_FULL;
+            case TOO_MANY_CARRIERS -> DirectoryProto.Outcome.OUTCOME_TOO_MANY_CARRIERS;
             case IS_FEED -> DirectoryProto.Outcome.OUTCOME_IS_FEED;
             case FEED_LAGS -> DirectoryProto.Outcome.OUTCOME_FEED_LAGS;
             case NO_MEMBER -> DirectoryProto.Outcome.OUTCOME_NO_MEMBER;
@@ -407,6 +408,7 @@ final class DirectoryMapper {
             case OUTCOME_OK -> Outcome.OK;
             case OUTCOME_NOT_OWNER -> Outcome.NOT_OWNER;
             case OUTCOME_DISK_FULL -> Outcome.DISK_FULL;
+            case OUTCOME_TOO_MANY_CARRIERS -> Outcome.TOO_MANY_CARRIERS;
             case OUTCOME_IS_FEED -> Outcome.IS_FEED;
             case OUTCOME_FEED_LAGS -> Outcome.FEED_LAGS;
             case OUTCOME_NO_MEMBER -> Outcome.NO_MEMBER;

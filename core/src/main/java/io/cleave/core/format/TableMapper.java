@@ -363,6 +363,9 @@ public final class TableMapper {
                 .setCarrierPartitions(family.notes().carrierPartitions())
                 .setRemovedFeedLife(family.notes().removedFeedLife())
                 .setRemovedFeedSpent(family.notes().isRemovedFeedSpent())
+                .setRetentionMs(family.members().retentionMs())
+                .setDeleteEmptyAfterMs(family.members().deleteEmptyAfterMs())
+                .setCarrierRetentionMs(family.notes().carrierRetentionMs())
                 .build();
     }
 
@@ -372,7 +375,11 @@ public final class TableMapper {
                 proto.getUnlisted(),
                 proto.getFeedLife(),
                 proto.getFeedPartitions(),
+                new Family.Members(proto.getRetentionMs(), proto.getDeleteEmptyAfterMs()),
                 new Family.Notes(
-                        proto.getCarrierPartitions(), proto.getRemovedFeedLife(), proto.getRemovedFeedSpent()));
+                        proto.getCarrierPartitions(),
+                        proto.getRemovedFeedLife(),
+                        proto.getRemovedFeedSpent(),
+                        proto.getCarrierRetentionMs()));
     }
 }

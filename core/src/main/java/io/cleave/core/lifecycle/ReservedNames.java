@@ -1,5 +1,6 @@
 package io.cleave.core.lifecycle;
 
+import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.Family;
@@ -37,11 +38,35 @@ public final class ReservedNames {
     }
 
     /** Whether the table says otherwise about that carrier, and can be told. */
-    public static boolean isNews(String carrier, int partitions, Table table) {
-        Family entry = table.familyEntry(carrier);
+    public static boolean isNews(Control.CarrierNews news, Table table) {
         return table.formatLevel() >= FormatLevel.FIFTH
-                && entry.notes().carrierPartitions() != partitions
-                && (table.familyEntries().contains(entry) || undeclaredEntries(table) < Family.MAX_NOTED_CARRIERS);
+                && !entryAfter(news, table).equals(table.familyEntry(news.name()))
+                && hasRoomFor(news.name(), table);
+    }
+
+    /** No news shortens what members keep, so it does no harm if it is late, or if the carrier is to drop its own copies early. */
+    public static Family entryAfter(Control.CarrierNews news, Table table) {
+        Family entry = table.familyEntry(news.name());
+        long retentionMs = Math.max(entry.notes().carrierRetentionMs(), news.retentionMs());
+        boolean isOfNoUse =
+                news.partitions() == 0 && retentionMs <= table.retention().ageMs();
+        boolean isFollowed =
+                table.formatLevel() >= FormatLevel.SEVENTH && !entry.members().hasRetention();
+        return entry.with(entry.notes()
+                .withCarrier(news.partitions())
+                .withCarrierRetention(isFollowed && !isOfNoUse ? retentionMs : 0));
+    }
+
+    /** Whether these are a carrier's settings that its members should follow, and couldn't. */
+    public static boolean lackRoomFor(String topic, TopicSettings settings, Table table) {
+        return table.formatLevel() >= FormatLevel.SEVENTH
+                && settings.retentionMsForMembers() > table.retention().ageMs()
+                && !hasRoomFor(topic, table);
+    }
+
+    private static boolean hasRoomFor(String carrier, Table table) {
+        return table.familyEntries().contains(table.familyEntry(carrier))
+                || undeclaredEntries(table) < Family.MAX_NOTED_CARRIERS;
     }
 
     /** Until then a deleted carrier's name stays reserved, so that it can be created anew while its producers run. */

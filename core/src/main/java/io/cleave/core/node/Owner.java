@@ -4,6 +4,7 @@ import io.cleave.core.log.Logs;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.metrics.NodeLatencies;
 import io.cleave.core.node.carry.Carriers;
+import io.cleave.core.node.carry.PromiseRecalls;
 import io.cleave.core.node.courier.TransactionCouriers;
 import io.cleave.core.node.feed.Feeds;
 import io.cleave.core.node.handover.HandoverDestination;
@@ -14,6 +15,7 @@ import io.cleave.core.node.recovery.Checkpointer;
 import io.cleave.core.node.recovery.LogFollower;
 import io.cleave.core.node.recovery.ReplayCache;
 import io.cleave.core.node.serve.AppendLatencies;
+import io.cleave.core.node.serve.EmptyMembers;
 import io.cleave.core.node.serve.Grants;
 import io.cleave.core.node.serve.GroupRequestHandler;
 import io.cleave.core.node.serve.GrowthRoom;
@@ -79,12 +81,14 @@ public final class Owner implements Logs.Listener {
     final ClusterUptime uptime;
     final Carriers carriers;
     final MemberHandler members;
+    final PromiseRecalls recalls;
     final Feeds feeds;
     final TransactionCouriers couriers;
     private final NodeEnvironment environment;
     private final NodeSettings settings;
     private final Checkpointer checkpointer;
     private final Keeper keeper;
+    private final EmptyMembers empties;
     private final Grants grants;
     private final GrowthRoom growth;
     private final ProducerMemory producers;
@@ -128,7 +132,9 @@ public final class Owner implements Logs.Listener {
         uptime = new ClusterUptime(state, environment);
         TopicOrdering ordering = new TopicOrdering(state, store, uptime, environment.clock());
         topics = new TopicOrderHandler(state, environment, handler, store, ordering);
-        members = new MemberHandler(state, environment, handler, store, topics);
+        recalls = new PromiseRecalls(state, environment, handler, carriers);
+        empties = new EmptyMembers(state, store, topics, recalls);
+        members = new MemberHandler(state, environment, handler, store, topics, empties);
         groups = new GroupRequestHandler(
                 state,
                 environment,
@@ -168,6 +174,7 @@ public final class Owner implements Logs.Listener {
         keeper.tableChanged();
         feeds.tableChanged();
         carriers.tableChanged();
+        recalls.tableChanged();
         couriers.tableChanged();
         quotas.tableChanged(table);
         handler.reconsiderHeld();
@@ -228,6 +235,8 @@ public final class Owner implements Logs.Listener {
         wakeAt = Math.min(wakeAt, Math.min(transactors.step(), producers.step(now)));
         wakeAt = Math.min(wakeAt, Math.min(follower.step(now), carriers.step(now)));
         wakeAt = Math.min(wakeAt, Math.min(quotas.step(), uptime.step(now)));
+        wakeAt = Math.min(wakeAt, recalls.step(now));
+        wakeAt = !handler.isLogBusy() && empties.step(settings.chunkTopics(), now) ? now : wakeAt;
         orphans.step(now);
         growth.step();
         wakeAt = Math.min(wakeAt, Math.min(grants.step(now), couriers.step(now)));
@@ -368,6 +377,7 @@ public final class Owner implements Logs.Listener {
         carriers.lookAfter(topic);
         feeds.lookAfter(topic);
         orphans.lookAt(topic);
+        empties.lookAt(topic);
     }
 
     private void abort(Transacted.End orphan) {

@@ -21,10 +21,13 @@ final class OwnersMail {
             owner.feeds.receive(from, fed);
         } else if (message instanceof Carried.Errands errands) {
             owner.members.receive(from, errands);
+        } else if (message instanceof Carried.Recalls recalls) {
+            owner.recalls.receive(from, recalls);
         } else if (message instanceof Carried.Replies replies) {
             heardOfRing.accept(replies.ringVersion());
             owner.carriers.receive(replies);
             owner.feeds.receive(replies);
+            owner.recalls.receive(replies);
         } else if (message instanceof Transacted transacted) {
             heardOfRing.accept(
                     transacted instanceof Transacted.Replies replies ? replies.ringVersion() : Broker.NO_RING);

@@ -29,6 +29,16 @@ public sealed interface Carried extends Message {
 
     record Errands(long id, List<Errand> errands) implements Carried {}
 
+    /**
+     * Asks a carrier's partition whether it has delivered or refused every batch that had asked for promises when it first answered.
+     * If not, the reply is {@link Outcome#PENDING}, and its ticket is the bound to ask about next. It needs format level 7.
+     *
+     * @param bound no such batch can end after this offset. It is {@link Long#MAX_VALUE} at first
+     */
+    record Recall(long hash, long bound) {}
+
+    record Recalls(long id, List<Recall> recalls) implements Carried {}
+
     record Reply(Outcome outcome, long ticket) {
         public static Reply of(Outcome outcome) {
             return new Reply(outcome, 0);

@@ -140,7 +140,7 @@ public sealed interface Control extends Message {
     record InZone(Incarnation from, String zone) implements Control {}
 
     /** From format level 5 on, the owner of that name's hash repeats it until the table's notes agree. */
-    record CarrierNews(String name, int partitions) implements Control {}
+    record CarrierNews(String name, int partitions, long retentionMs) implements Control {}
 
     /**
      * Asks a node to move old copies from its disk to another's. It is repeated for as long as that is wanted, and needs no

@@ -1,6 +1,7 @@
 package io.cleave.core.rollback;
 
 import io.cleave.core.ring.Address;
+import io.cleave.core.table.Family;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Leader;
 import io.cleave.core.table.Member;
@@ -29,13 +30,30 @@ public final class EpochChange {
     public static Snapshot after(Snapshot table, TableMark newestKnown, long margin) {
         long skipped = Math.max(0, newestKnown.version() - table.version()) + margin;
         long epoch = Math.max(table.tableEpoch(), newestKnown.tableEpoch()) + 1;
-        return edited(table, table.clusterId(), table.leader(), table.members(), table.retention(), skipped, epoch);
+        return edited(
+                table,
+                table.clusterId(),
+                table.leader(),
+                table.members(),
+                table.retention(),
+                table.families(),
+                skipped,
+                epoch);
     }
 
     /** Nothing may expire until the epoch's first commit has brought the {@link LostSettings}. */
     public static Snapshot keepingEverything(Snapshot first) {
+        List<Family> families =
+                first.families().stream().map(Family::keepingEverything).toList();
         return edited(
-                first, first.clusterId(), first.leader(), first.members(), Retention.LONGEST, 0, first.tableEpoch());
+                first,
+                first.clusterId(),
+                first.leader(),
+                first.members(),
+                Retention.LONGEST,
+                families,
+                0,
+                first.tableEpoch());
     }
 
     /** For a copy that becomes a cluster of its own. It forgets every address, since those are the original's. */
@@ -44,12 +62,21 @@ public final class EpochChange {
         Leader leader = new Leader(old.fence(), old.name(), nowhere(old.peer()), nowhere(old.admin()));
         List<Member> members =
                 table.members().stream().map(EpochChange::withoutAddresses).toList();
-        return edited(table, clusterId, leader, members, table.retention(), margin, table.tableEpoch() + 1);
+        return edited(
+                table, clusterId, leader, members, table.retention(), table.families(), margin, table.tableEpoch() + 1);
     }
 
     /** One of the original's tables, as a process of the fork remembers it for the {@link LostSettings}. */
     public static Snapshot inheritedBy(String clusterId, Snapshot table) {
-        return edited(table, clusterId, table.leader(), table.members(), table.retention(), 0, table.tableEpoch());
+        return edited(
+                table,
+                clusterId,
+                table.leader(),
+                table.members(),
+                table.retention(),
+                table.families(),
+                0,
+                table.tableEpoch());
     }
 
     private static Member withoutAddresses(Member member) {
@@ -98,6 +125,7 @@ public final class EpochChange {
             Leader leader,
             List<Member> members,
             Retention retention,
+            List<Family> families,
             long skipped,
             long epoch) {
         return new Snapshot(
@@ -115,7 +143,7 @@ public final class EpochChange {
                 table.policy(),
                 table.formatLevel(),
                 retention,
-                table.families(),
+                families,
                 table.tokens(),
                 epoch,
                 table.commitId(),

@@ -26,8 +26,12 @@ public record LostSettings(
         long version, Retention retention, List<Token> tokens, boolean gated, List<Change> families) {
     /** What an epoch that goes on from this table gets if nobody remembers more. */
     public static LostSettings of(Snapshot table) {
+        List<Change> families = table.families().stream()
+                .filter(family -> !family.equals(family.keepingEverything()))
+                .<Change>map(Change.PutFamily::new)
+                .toList();
         return new LostSettings(
-                table.version(), table.retention(), List.of(), table.rounds().gated(), List.of());
+                table.version(), table.retention(), List.of(), table.rounds().gated(), families);
     }
 
     /**
@@ -75,6 +79,20 @@ public record LostSettings(
 
     public LostSettings withTokens(List<Token> others) {
         return new LostSettings(version, retention, others, gated, families);
+    }
+
+    /** For when a node that may remember a longer retention hasn't been heard. */
+    public LostSettings keepingEverything() {
+        return new LostSettings(
+                version,
+                new Retention(Retention.LONGEST.ageMs(), Retention.UNLIMITED, retention.reclaimAfterMs()),
+                tokens,
+                gated,
+                families.stream()
+                        .map(change -> change instanceof Change.PutFamily put
+                                ? new Change.PutFamily(put.family().keepingEverything())
+                                : change)
+                        .toList());
     }
 
     /** The remembered tokens that are revoked, and that servers with a table of those present ones would accept. */

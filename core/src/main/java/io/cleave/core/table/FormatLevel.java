@@ -26,10 +26,12 @@ public final class FormatLevel {
     /** The features that {@code formats.md} marks with 6. Commit af9bb1b has the levels below it. */
     public static final int SIXTH = 6;
 
+    public static final int SEVENTH = 7;
+
     private FormatLevel() {}
 
     /** The highest level that this version can read. */
     public static int newest() {
-        return SIXTH;
+        return SEVENTH;
     }
 }

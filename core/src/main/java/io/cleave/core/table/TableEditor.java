@@ -127,6 +127,9 @@ final class TableEditor {
         Invariant.check(
                 rounds.gated() || retention.ofLogs(rounds.earlyAgeMs()).ageMs() == retention.ageMs(),
                 "logs would be reclaimed before the retention without the gate");
+        Invariant.check(
+                rounds.gated() || new MemberRules(families, retention.ageMs()).longestMs() <= retention.ageMs(),
+                "members would have to outlive the logs without the gate");
     }
 
     private int indexOf(long hash) {
@@ -181,7 +184,7 @@ final class TableEditor {
     private void putFamily(Family family) {
         Invariant.check(formatLevel >= FormatLevel.SECOND, "a family needs format level 2");
         Invariant.check(family.feed().isEmpty() || formatLevel >= FormatLevel.FOURTH, "a feed needs format level 4");
-        Invariant.check(formatLevel >= family.formatLevel(), "a family's notes need format level 5");
+        Invariant.check(formatLevel >= family.formatLevel(), "a family's notes or settings need a higher format level");
         dropFamily(family.prefix());
         Invariant.check(families.stream().noneMatch(family::conflictsWith), "families overlap");
         families = Stream.concat(families.stream(), Stream.of(family))

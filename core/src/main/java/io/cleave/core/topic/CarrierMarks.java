@@ -6,8 +6,10 @@ import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TopicNames;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
@@ -55,6 +57,22 @@ public final class CarrierMarks implements FamilyPart {
     public static long newStream(PartitionRef carrier, RandomGenerator random) {
         long partition = (long) carrier.topic().length() * TopicNames.MAX_PARTITIONS + carrier.index();
         return (partition << Integer.SIZE) + Integer.toUnsignedLong(random.nextInt());
+    }
+
+    /** The carriers' partitions that may hold a promise of this member's. Null if a stream is too old to name its partition. */
+    public static @Nullable List<PartitionRef> carriersOf(Topic member) {
+        CarrierMarks marks = in(member);
+        List<PartitionRef> carriers = new ArrayList<>();
+        for (int i = 0; marks != null && i < marks.pairs.length; i += 2) {
+            int partition = (int) (marks.pairs[i] >> Integer.SIZE);
+            int nameLength = partition / TopicNames.MAX_PARTITIONS;
+            if (nameLength < 1 || nameLength >= member.name().length()) {
+                return null;
+            }
+            carriers.add(
+                    PartitionRef.named(member.name().substring(0, nameLength), partition % TopicNames.MAX_PARTITIONS));
+        }
+        return carriers;
     }
 
     public static boolean areFull(Topic topic) {

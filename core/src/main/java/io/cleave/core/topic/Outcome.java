@@ -21,6 +21,8 @@ public enum Outcome {
     IS_FEED,
     /** The feed of the topic's family is too far behind. This attempt stored nothing. */
     FEED_LAGS,
+    /** The table can't note another carrier, so this one's members wouldn't get its retention. Nothing was changed. */
+    TOO_MANY_CARRIERS,
     NO_SUCH_TOPIC,
     ALREADY_EXISTS,
     /** The topic's partitions are being created or deleted. That will finish without further orders, so ask again. */

@@ -9,10 +9,13 @@ import io.cleave.core.topic.settings.TopicSettings;
 public final class TopicRetention {
     private TopicRetention() {}
 
-    /** Says whether anything has changed. The topic must then be written whole. */
+    /**
+     * Says whether anything has changed. The topic must then be written whole.
+     *
+     * @param defaultMs for a topic without a retention of its own
+     */
     public static boolean apply(Topic topic, long defaultMs, long nowNanos, long wallMillis) {
-        // Expiry applies the cluster's retention to a topic that isn't kept.
-        long retentionMs = topic.settings.retentionMs(topic.archive == null ? TopicSettings.UNLIMITED : defaultMs);
+        long retentionMs = topic.settings.retentionMs(defaultMs);
         boolean changed = topic.ages != null && retentionMs == TopicSettings.UNLIMITED;
         topic.ages = changed ? null : topic.ages;
         if (topic.mayHaveRecords() && retentionMs != TopicSettings.UNLIMITED) {
@@ -32,6 +35,27 @@ public final class TopicRetention {
             sizes.forgetBefore(topic.deletedBefore);
         }
         return changed;
+    }
+
+    /**
+     * For a topic without records. Its ages then count how long that has been so, and begin again when its start next moves. Says
+     * whether anything has changed. The topic must then be written whole.
+     *
+     * @param limitMs 0 if that doesn't matter
+     */
+    public static boolean countEmptiness(Topic topic, long limitMs, long nowNanos, long wallMillis) {
+        RecordAges ages = topic.ages;
+        if (limitMs == 0) {
+            topic.ages = null;
+            return ages != null;
+        }
+        RecordAges counted = ages == null ? new RecordAges() : ages;
+        topic.ages = counted;
+        return !hasBeenEmptyFor(topic, limitMs) && counted.count(topic.end, limitMs, nowNanos, wallMillis);
+    }
+
+    public static boolean hasBeenEmptyFor(Topic topic, long limitMs) {
+        return !topic.mayHaveRecords() && topic.ages != null && topic.ages.haveAllReached(topic.end, limitMs);
     }
 
     /** For {@code retention.bytes}. Says whether it has noted the size. */

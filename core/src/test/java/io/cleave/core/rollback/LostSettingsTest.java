@@ -97,6 +97,24 @@ class LostSettingsTest {
         assertThat(restoredWith(later).families()).containsExactly(family);
     }
 
+    @Test
+    void aFamilyDeletesNothingUntilItsLastSettingsAreKnown() {
+        Family family = new Family("a.", false).with(new Family.Members(60_000, 60_000));
+        Table backedUp =
+                after(BACKED_UP, new Change.RaiseFormatLevel(FormatLevel.SEVENTH), new Change.PutFamily(family));
+        Table first =
+                new Table(EpochChange.keepingEverything(EpochChange.after(backedUp.snapshot(), TableMark.NONE, 100)));
+        LostSettings settings = LostSettings.of(backedUp.snapshot());
+        Family keeping = family.with(new Family.Members(Family.Members.FOR_EVER, Family.Members.UNSET));
+
+        assertThat(first.families()).containsExactly(keeping);
+        assertThat(after(first, settings.keepingEverything().changes().toArray(Change[]::new))
+                        .families())
+                .containsExactly(keeping);
+        assertThat(after(first, settings.changes().toArray(Change[]::new)).families())
+                .containsExactly(family);
+    }
+
     private static Table restoredWith(Table remembered) {
         LostSettings settings = LostSettings.of(BACKED_UP.snapshot()).with(remembered.snapshot(), BACKED_UP.snapshot());
         Table first = new Table(EpochChange.keepingEverything(BACKED_UP.snapshot()));

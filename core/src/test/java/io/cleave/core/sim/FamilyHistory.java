@@ -152,6 +152,21 @@ final class FamilyHistory {
         world.require(!carried.isEmpty(), () -> "nothing was acknowledged");
     }
 
+    void awaitDeletionOfCarriedMembers() {
+        Set<PartitionRef> left = new HashSet<>(members().subList(0, CARRIED_MEMBERS));
+        for (int looks = 0; !left.isEmpty(); looks++) {
+            world.require(looks < 30, () -> "stuck: the empty members " + left + " stay");
+            world.runFor(World.SECOND);
+            members()
+                    .forEach(member -> client.look(member, result -> {
+                        if (result.outcome() == Outcome.NO_SUCH_TOPIC) {
+                            left.remove(member);
+                        }
+                    }));
+            client.awaitAnswers();
+        }
+    }
+
     List<FedRecord> feed(Family family) {
         return IntStream.range(0, family.feedPartitions())
                 .mapToObj(family::feedPartition)

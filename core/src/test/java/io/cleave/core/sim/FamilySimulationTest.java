@@ -38,7 +38,15 @@ class FamilySimulationTest {
         Seeds.runAll(
                 60,
                 "mvn -pl core test -Dtest=FamilySimulationTest",
-                (seed, trace) -> new Run(new World(seed, trace)).play());
+                (seed, trace) -> new Run(new World(seed, trace), false).play());
+    }
+
+    @Test
+    void thatAlsoHoldsWhileEmptyMembersAreDeleted() throws IOException {
+        Seeds.runAll(
+                40,
+                "mvn -pl core test -Dtest=FamilySimulationTest",
+                (seed, trace) -> new Run(new World(seed, trace), true).play());
     }
 
     private static final class Run {
@@ -47,6 +55,7 @@ class FamilySimulationTest {
 
         private final World world;
         private final Cluster cluster;
+        private final boolean deletesMembers;
         private final boolean recordsExpire;
         private final Family family;
         private final FamilyHistory history;
@@ -54,11 +63,12 @@ class FamilySimulationTest {
         private boolean isDeclared;
         private int replaysCompared;
 
-        Run(World world) {
+        Run(World world, boolean deletesMembers) {
+            this.deletesMembers = deletesMembers;
             this.world = world;
             cluster = new Cluster(world, ClusterShape.draw(world).foundedAt(FormatLevel.newest()));
             awaitRest();
-            recordsExpire = world.chance(0.4);
+            recordsExpire = deletesMembers || world.chance(0.4);
             cluster.fakeLogs()
                     .expiry
                     .start(
@@ -163,7 +173,8 @@ class FamilySimulationTest {
         private void declare() {
             if (!isDeclared) {
                 isDeclared = true;
-                order(new OperatorRequest.AddFamily(family, "operator"), Run::hasFeed);
+                Long timeMs = deletesMembers ? Long.valueOf(world.between(1000, 2000)) : null;
+                order(new OperatorRequest.AddFamily(family, timeMs, timeMs, true, "operator"), Run::hasFeed);
                 Stream.of(
                                 FamilyHistory.Kind.TRIMMED,
                                 FamilyHistory.Kind.DELETED,
@@ -219,6 +230,9 @@ class FamilySimulationTest {
             feed.forEach(each -> world.trace(each::toString));
             history.checkMembers(recordsExpire);
             history.checkFeed(feed, recordsExpire);
+            if (deletesMembers) {
+                history.awaitDeletionOfCarriedMembers();
+            }
             for (NodeHost host : cluster.nodes) {
                 host.callNow(node -> world.require(((Node) node).feedTrouble().isEmpty(), ((Node) node)::feedTrouble));
             }

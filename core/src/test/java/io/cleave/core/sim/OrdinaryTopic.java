@@ -6,6 +6,7 @@ import io.cleave.core.log.LogReader;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.MemberRules;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Outcome;
@@ -16,7 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 
-/** Writes to a topic without settings, and demands that each record can be read until it has reached the cluster's retention. */
+/** Writes to a topic without settings, and demands that each record can be read until it has reached the cluster's or its family's retention. */
 final class OrdinaryTopic {
     private static final long PRODUCER = 78;
     private static final long LONGEST_USUAL_GAP = 1000 * MS;
@@ -53,7 +54,7 @@ final class OrdinaryTopic {
         ref = PartitionRef.named(name);
         rows = new KeptRecords(world, name);
         cluster.store.observe((before, commit) -> {
-            age(before.retention().ageMs());
+            age(before);
             if (!ownerIn(before).equals(ownerIn(before.apply(commit)))) {
                 ownerChangedAt.add(world.now());
             }
@@ -127,7 +128,7 @@ final class OrdinaryTopic {
     }
 
     private void check(TopicView view, LogReader logs) {
-        age(cluster.store.table().retention().ageMs());
+        age(cluster.store.table());
         start = view.start(logs).join();
         if (world.now() - lookedAt > LONGEST_USUAL_GAP) {
             outages.put(world.now(), world.now() - lookedAt);
@@ -146,8 +147,9 @@ final class OrdinaryTopic {
         }
     }
 
-    private void age(long retentionMs) {
-        while (mayBeGone < sentAt.size() && world.now() - sentAt.get(mayBeGone) >= retentionMs * MS) {
+    private void age(Table table) {
+        long retentionMs = MemberRules.of(table).retentionMsOf(ref.topic());
+        while (mayBeGone < sentAt.size() && (world.now() - sentAt.get(mayBeGone)) / MS >= retentionMs) {
             mayBeGone++;
         }
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.protocol.Control;
+import io.cleave.core.table.Family;
 import io.cleave.core.table.Retention;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,7 +23,18 @@ class ReclaimSimulationTest {
 
     @Test
     void anOrdinaryRecordLivesForTheRetentionWhateverTheReclaimAge() throws IOException {
-        Seeds.runAll(200, "mvn -pl core test -Dtest=ReclaimSimulationTest", ReclaimSimulationTest::run);
+        Seeds.runAll(
+                200,
+                "mvn -pl core test -Dtest=ReclaimSimulationTest",
+                (seed, trace) -> run(seed, trace, cluster -> {}));
+    }
+
+    @Test
+    void aMembersRecordLivesForItsFamilysRetentionWhileThatChangesToo() throws IOException {
+        Seeds.runAll(
+                150,
+                "mvn -pl core test -Dtest=ReclaimSimulationTest",
+                (seed, trace) -> run(seed, trace, ReclaimSimulationTest::changeTheFamily));
     }
 
     @Test
@@ -45,7 +57,7 @@ class ReclaimSimulationTest {
         assertThat(cluster.store.table().rounds().gated()).isFalse();
     }
 
-    private static void run(long seed, @Nullable Consumer<String> trace) {
+    private static void run(long seed, @Nullable Consumer<String> trace, Consumer<Cluster> furtherChange) {
         World world = new World(seed, trace);
         Cluster cluster = new Cluster(world, ClusterShape.draw(world));
         cluster.await("the ring is dealt out", cluster::isAtRest, Cluster.RECOVERY_BOUND);
@@ -61,6 +73,7 @@ class ReclaimSimulationTest {
         cluster.nemesis.start(world.between(SECOND, 10 * SECOND));
         for (int change = 0; change < 8; change++) {
             changeTheRetention(cluster);
+            furtherChange.accept(cluster);
             world.runFor(world.between(500 * MS, 8 * SECOND));
         }
         operator.stop();
@@ -68,6 +81,15 @@ class ReclaimSimulationTest {
         cluster.heal();
 
         cluster.await("every record has expired", () -> topics.stream().allMatch(OrdinaryTopic::isEmpty), EXPIRY_BOUND);
+    }
+
+    private static void changeTheFamily(Cluster cluster) {
+        World world = cluster.world;
+        OperatorRequest request = world.chance(0.2)
+                ? new OperatorRequest.RemoveFamily("ordinary/", true, "operator")
+                : new OperatorRequest.AddFamily(
+                        new Family("ordinary/", false), world.between(1000, 30_000), null, true, "operator");
+        cluster.leader().request(request, answer -> {});
     }
 
     /** The age only grows, which is what {@link OrdinaryTopic} counts on. */

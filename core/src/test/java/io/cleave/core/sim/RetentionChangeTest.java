@@ -11,6 +11,7 @@ import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Gossip;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.table.Family;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Retention;
 import io.cleave.core.topic.Append;
@@ -99,6 +100,34 @@ class RetentionChangeTest {
             assertThat(s.ask(new SetRetention(HOUR_MS, null, false, "late")))
                     .isInstanceOf(OperatorAnswer.OfRetention.class);
             assertThat(startAfter(30, s)).isZero();
+        });
+    }
+
+    @Test
+    void anOwnerDeletesNothingByAFamilysSettingsThatHaveBeenChanged() {
+        Scenario.idle(s -> {
+            Family family = new Family("an-hour-", false);
+            s.ask(new OperatorRequest.AddFamily(family, 6000L, 1000L, true, "operator"));
+            append(s);
+            s.world.runFor(2 * SECOND);
+            s.cluster.store.observe((before, commit) -> {
+                if (commit.who().equals("late")) {
+                    keepNewsFromTheOwner(s, before.version());
+                }
+            });
+            assertThat(s.ask(new OperatorRequest.AddFamily(family, HOUR_MS, null, false, "late")))
+                    .isInstanceOf(OperatorAnswer.OfFamilies.class);
+            assertThat(startAfter(30, s)).isZero();
+        });
+    }
+
+    @Test
+    void aFamilysRetentionHoldsWhenTheClustersIsShortened() {
+        Scenario.idle(s -> {
+            s.ask(new OperatorRequest.AddFamily(new Family("an-hour-", false), HOUR_MS, null, true, "operator"));
+            append(s);
+            s.cluster.fakeLogs().expiry.start(s.cluster, Duration.ofSeconds(1));
+            assertThat(startAfter(15, s)).isZero();
         });
     }
 

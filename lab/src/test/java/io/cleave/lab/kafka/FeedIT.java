@@ -12,6 +12,7 @@ import io.cleave.lab.command.CleaveCommand;
 import io.cleave.lab.interop.Program;
 import io.cleave.server.admin.api.AdminClient;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -105,6 +106,26 @@ class FeedIT {
                 .collect(Collectors.groupingBy(
                         line -> line[0], Collectors.mapping(line -> line[1], Collectors.toList())));
         assertThat(byKcat).isEqualTo(expected);
+    }
+
+    @Test
+    void oneCommandSetsUpAFamilyWhoseMembersFollowItsSettings() throws Exception {
+        String[] setUp = {"family", "add", "set.", "--carrier", "2", "--carrier-retention", "90d", "--feed", "2"};
+        cleave(0, setUp);
+        cleave(0, setUp);
+        try (var producer = stock.producer(Map.of())) {
+            producer.send(new ProducerRecord<>("set.", "set.1", "picked up")).get();
+        }
+        Awaitility.await().until(() -> cleave(0, "topic", "describe", "set.1").contains("7776000000"));
+
+        assertThat(cleave(1, "family", "add", "set.", "--retention", "1s")).contains("for 90d", "--yes");
+        cleave(0, "family", "add", "set.", "--retention", "1s", "--delete-empty-after", "1s", "--yes");
+        Awaitility.await()
+                .atMost(Duration.ofSeconds(60))
+                .until(() -> !cleave(0, "topic", "list", "--prefix", "set.").contains("set.1"));
+        try (var consumer = stock.consumerOf(List.of("set._all"))) {
+            assertThat(read(consumer, 1).get(0).value()).isEqualTo("picked up");
+        }
     }
 
     @Test

@@ -114,7 +114,7 @@ class ListingIT {
             assertThat(admin.listTopics().names().get())
                     .as("a list under the limit")
                     .containsOnly("a/1", "a/2");
-            assertThat(operator.removeFamily("b/")).isEmpty();
+            assertThat(operator.removeFamily("b/", false)).isEmpty();
             await().atMost(Stock.TIMEOUT)
                     .until(() -> admin.listTopics().names().get().equals(Set.of("a/1", "a/2", "b/2")));
         }

@@ -15,6 +15,7 @@ import io.cleave.server.admin.http.HttpCall;
 import io.cleave.server.kafka.common.TopicIds;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.common.Uuid;
@@ -32,20 +33,23 @@ final class FamilyApi {
     }
 
     List<FamilyView> list() {
-        return views(leaseHolder.overview().table().families());
+        return views(leaseHolder.overview().table().familyEntries());
     }
 
     List<FamilyView> add(HttpCall call) {
         FamilyView order = Json.read(call.body(), FamilyView.class);
         Family family = new Family(legal(order.prefix()), order.unlisted(), feedOf(order));
-        List<FamilyView> all = ask(new OperatorRequest.AddFamily(family, call.caller()), call);
+        List<FamilyView> all = ask(
+                new OperatorRequest.AddFamily(
+                        family, retentionOf(order), order.deleteEmptyAfterMs(), order.confirm(), call.caller()),
+                call);
         family.feed().ifPresent(this::awaitNodes);
         return all;
     }
 
     List<FamilyView> remove(HttpCall call) {
-        String prefix = legal(Json.read(call.body(), FamilyRemoval.class).prefix());
-        return ask(new OperatorRequest.RemoveFamily(prefix, call.caller()), call);
+        FamilyRemoval order = Json.read(call.body(), FamilyRemoval.class);
+        return ask(new OperatorRequest.RemoveFamily(legal(order.prefix()), order.confirm(), call.caller()), call);
     }
 
     private List<FamilyView> ask(OperatorRequest request, HttpCall call) {
@@ -87,6 +91,19 @@ final class FamilyApi {
         }
     }
 
+    private static @Nullable Long retentionOf(FamilyView order) {
+        return Objects.equals(order.retentionMs(), FamilyView.FOR_EVER)
+                ? Long.valueOf(Family.Members.FOR_EVER)
+                : order.retentionMs();
+    }
+
+    private static @Nullable Long shown(long timeMs) {
+        if (timeMs == Family.Members.UNSET) {
+            return null;
+        }
+        return timeMs == Family.Members.FOR_EVER ? FamilyView.FOR_EVER : timeMs;
+    }
+
     private static String legal(@Nullable String prefix) {
         if (prefix == null || !TopicNames.isLegal(prefix)) {
             throw AdminException.invalid("give 'prefix', which must be the start of a topic's name, and not empty");
@@ -96,13 +113,18 @@ final class FamilyApi {
 
     private static List<FamilyView> views(List<Family> families) {
         return families.stream()
+                .filter(Family::concernsMembers)
                 .map(family -> new FamilyView(
                         family.prefix(),
                         family.unlisted(),
                         family.feed().isEmpty()
                                 ? null
                                 : TopicIds.uuidOf(family.feedPartition(0)).toString(),
-                        family.feedPartitions()))
+                        family.feedPartitions(),
+                        shown(family.members().retentionMs()),
+                        shown(family.members().deleteEmptyAfterMs()),
+                        shown(family.notes().carrierRetentionMs()),
+                        false))
                 .toList();
     }
 }

@@ -6,7 +6,6 @@ import io.cleave.core.rollback.LostSettings;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
 import io.cleave.core.table.Member;
-import io.cleave.core.table.Retention;
 import io.cleave.core.table.Snapshot;
 import io.cleave.core.table.Table;
 import java.util.ArrayList;
@@ -51,14 +50,8 @@ public final class CarriedSettings {
 
         /** A deletion can't be undone, so unless every node was heard, everything is kept until an operator decides. */
         public List<Change> changesTo(Table first) {
-            Retention safe = unheard(first).isEmpty()
-                    ? settings.retention()
-                    : new Retention(
-                            Retention.LONGEST.ageMs(),
-                            Retention.UNLIMITED,
-                            settings.retention().reclaimAfterMs());
-            return new LostSettings(settings.version(), safe, missingFrom(first), settings.gated(), settings.families())
-                    .changesAt(first.formatLevel());
+            LostSettings safe = unheard(first).isEmpty() ? settings : settings.keepingEverything();
+            return safe.withTokens(missingFrom(first)).changesAt(first.formatLevel());
         }
 
         /** The tokens that need a commit of their own first. Empty once {@link #changesTo} fit into one. */

@@ -10,13 +10,14 @@ import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.MemberRules;
 import io.cleave.core.table.Table;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
 /**
- * Fences a change of the cluster's retention against owners that would hear of it late. The owners of the whole ring are
+ * Fences a change of the cluster's or a family's retention against owners that would hear of it late. The owners of the whole ring are
  * asked about one version of the table. Each pledges to do nothing that depends on the retention for as long as its table has
  * that version, and the change is committed as the very next one. Any other commit ends the pledges, and the poll begins again.
  */
@@ -67,17 +68,24 @@ final class OwnerPoll {
         if (formatLevel < FormatLevel.THIRD || !couldSurpriseOwners(ageMs, table)) {
             return;
         }
+        awaitPledges(waived, index);
+        // The operator has given up only what isn't served. A live owner that is silent may have any topic.
+        boolean mayOutliveLogs = Math.max(longestOwnMs, MemberRules.of(table).longestMs()) > ageMs
+                || awaited.stream().anyMatch(table::isLive);
+        if (mayOutliveLogs && !table.rounds().gated()) {
+            draft.add(new Change.GateExpiry());
+        }
+    }
+
+    /** Throws until the owners have pledged. The draft that follows must be the next commit. */
+    void awaitPledges(boolean waived, TableIndex index) {
+        Table table = index.table();
         if (!isOpen(table)) {
             open(table);
         }
         if (!awaited.isEmpty() && (!waived || isFresh(table))) {
             ask(index);
             throw stillAwaited(index);
-        }
-        // The operator has given up only what isn't served. A live owner that is silent may have any topic.
-        boolean mayOutliveLogs = longestOwnMs > ageMs || awaited.stream().anyMatch(table::isLive);
-        if (mayOutliveLogs && !table.rounds().gated()) {
-            draft.add(new Change.GateExpiry());
         }
     }
 

@@ -148,6 +148,8 @@ public final class PendingRequests {
 
     private static boolean mayPoll(Waiting waiting) {
         return waiting.request instanceof OperatorRequest.SetRetention
+                || waiting.request instanceof OperatorRequest.AddFamily
+                || waiting.request instanceof OperatorRequest.RemoveFamily
                 || waiting.request instanceof OperatorRequest.RaiseFormatLevel;
     }
 
@@ -216,10 +218,10 @@ public final class PendingRequests {
             });
         }
         if (waiting.request instanceof OperatorRequest.AddFamily add) {
-            return FamilyChanges.add(add.family(), draft, index.table());
+            return familyChanges(draft, index).add(add);
         }
         if (waiting.request instanceof OperatorRequest.RemoveFamily remove) {
-            return FamilyChanges.remove(remove.prefix(), draft, index.table());
+            return familyChanges(draft, index).remove(remove);
         }
         if (waiting.request instanceof OperatorRequest.AddToken add) {
             return TokenChanges.add(add, draft, index.table());
@@ -234,6 +236,10 @@ public final class PendingRequests {
             return membership.acceptLoss(loss.node(), waiting.basis, draft, index.table());
         }
         return new ClusterChanges(draft, index.table()).apply(waiting.request);
+    }
+
+    private FamilyChanges familyChanges(CommitDraft draft, TableIndex index) {
+        return new FamilyChanges(draft, index.table(), () -> poll.awaitPledges(false, index));
     }
 
     /** Topics that exist can't be refused their memory later, so they would take it from the reserve for failovers. */

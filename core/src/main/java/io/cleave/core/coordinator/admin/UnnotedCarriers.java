@@ -11,13 +11,13 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 
-/** Notes carriers' names in the table. News that comes late does no lasting harm, since the owner then corrects it. */
+/** Notes carriers' names and retentions in the table. News that comes late does no lasting harm, since the owner then corrects it. */
 public final class UnnotedCarriers {
     /** Tenants set these commits off, so they are kept this far apart. */
     private static final long INTERVAL_MS = 100;
 
     private final TermClock time;
-    private final Map<String, Integer> told = new LinkedHashMap<>();
+    private final Map<String, Control.CarrierNews> told = new LinkedHashMap<>();
     private long dueAt;
 
     public UnnotedCarriers(TermClock time) {
@@ -29,18 +29,21 @@ public final class UnnotedCarriers {
                 && news.partitions() >= Family.Notes.DELETED
                 && news.partitions() <= TopicNames.MAX_PARTITIONS
                 && told.size() < Family.MAX_NOTED_CARRIERS) {
-            told.put(news.name(), news.partitions());
+            told.put(news.name(), news);
         }
     }
 
     public void record(CommitDraft draft, Table table) {
         while (!told.isEmpty() && time.now() >= dueAt) {
             String name = told.keySet().iterator().next();
-            int partitions = Objects.requireNonNull(told.remove(name));
-            if (ReservedNames.isNews(name, partitions, table)) {
-                Family entry = table.familyEntry(name);
-                FamilyChanges.put(entry.with(entry.notes().withCarrier(partitions)), draft);
-                draft.because("the topic " + name + (partitions > 0 ? " is a carrier" : " is no longer a carrier"));
+            Control.CarrierNews news = Objects.requireNonNull(told.remove(name));
+            if (ReservedNames.isNews(news, table)) {
+                Family entry = ReservedNames.entryAfter(news, table);
+                FamilyChanges.keepFromExpiry(entry, draft, table);
+                FamilyChanges.put(entry, draft);
+                draft.because(
+                        "the topic " + name + (news.partitions() > 0 ? " is a carrier" : " is no longer a carrier")
+                                + FamilyChanges.describeRetention(entry, table));
                 dueAt = time.now() + INTERVAL_MS;
             }
         }

@@ -85,9 +85,33 @@ public sealed interface OperatorRequest {
         }
     }
 
-    record AddFamily(Family family, String who) implements OperatorRequest {}
+    /**
+     * The two times are as in {@link Family.Members}, and what is null stays as it is.
+     *
+     * @param confirmed whether the operator accepts that records are deleted sooner
+     */
+    record AddFamily(
+            Family family,
+            @Nullable Long retentionMs,
+            @Nullable Long deleteEmptyAfterMs,
+            boolean confirmed,
+            String who) implements OperatorRequest {
+        public AddFamily(Family family, String who) {
+            this(family, null, null, false, who);
+        }
 
-    record RemoveFamily(String prefix, String who) implements OperatorRequest {}
+        public Family.Members applyTo(Family.Members current) {
+            return new Family.Members(
+                    Objects.requireNonNullElse(retentionMs, current.retentionMs()),
+                    Objects.requireNonNullElse(deleteEmptyAfterMs, current.deleteEmptyAfterMs()));
+        }
+    }
+
+    record RemoveFamily(String prefix, boolean confirmed, String who) implements OperatorRequest {
+        public RemoveFamily(String prefix, String who) {
+            this(prefix, false, who);
+        }
+    }
 
     record AddToken(Token token, String who) implements OperatorRequest {}
 

@@ -119,6 +119,16 @@ final class Carrier {
                 + (hasLetGo && inherited.isReading() ? InheritedBatches.HEAP_BYTES_PER_READ : 0);
     }
 
+    long deliveredTo() {
+        return deliveries.deliveredTo();
+    }
+
+    /** Its end once it has stored every batch that has asked for promises. */
+    long promisedTo() {
+        return topic.end()
+                + asked.stream().mapToLong(arrival -> arrival.append.records()).sum();
+    }
+
     /** With the batches as they came, whose requests keep other requests' memory. */
     long allBytes() {
         return heapBytes() + unstoredBytes;

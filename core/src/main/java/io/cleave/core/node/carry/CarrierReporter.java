@@ -10,6 +10,7 @@ import io.cleave.core.topic.Topic;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the table's {@link ReservedNames} up with the carriers whose partitions 0 are served here. */
 final class CarrierReporter {
@@ -31,7 +32,7 @@ final class CarrierReporter {
     /** For a carrier's partition that is served here. */
     void lookAt(Topic topic) {
         if (topic.partition() == 0 && seen.add(topic.name())) {
-            tell(topic.name(), partitionsOf(topic));
+            tell(topic.name(), partitionsOf(topic), topic);
         }
     }
 
@@ -50,7 +51,8 @@ final class CarrierReporter {
                 int partitions = topic == null ? noted : partitionsOf(topic);
                 tell(
                         entry.prefix(),
-                        partitions == Family.Notes.DELETED && ReservedNames.areScarce(state.table()) ? 0 : partitions);
+                        partitions == Family.Notes.DELETED && ReservedNames.areScarce(state.table()) ? 0 : partitions,
+                        topic);
             }
         }
     }
@@ -62,9 +64,11 @@ final class CarrierReporter {
         return first.settings().isCarrier() ? first.partitioning().target() : 0;
     }
 
-    private void tell(String carrier, int partitions) {
-        if (ReservedNames.isNews(carrier, partitions, state.table())) {
-            network.send(state.table().leader().peer(), new Control.CarrierNews(carrier, partitions));
+    private void tell(String carrier, int partitions, @Nullable Topic first) {
+        var news = new Control.CarrierNews(
+                carrier, partitions, first == null ? 0 : first.settings().retentionMsForMembers());
+        if (ReservedNames.isNews(news, state.table())) {
+            network.send(state.table().leader().peer(), news);
         }
     }
 }

@@ -94,6 +94,21 @@ public final class Carriers {
         }
     }
 
+    /** For a hash that is served here: the highest {@link Carrier#promisedTo} that hasn't been reached, unless the bound has. Or -1. */
+    long promisedTo(long hash, long bound) {
+        Topic present = state.served(hash);
+        if (present != null) {
+            lookAfter(present);
+        }
+        return busy.entrySet().stream()
+                .filter(each -> each.getKey().hash() == hash)
+                .map(Map.Entry::getValue)
+                .filter(carrier -> carrier.deliveredTo() < Math.min(bound, carrier.promisedTo()))
+                .mapToLong(Carrier::promisedTo)
+                .max()
+                .orElse(-1);
+    }
+
     public void tableChanged() {
         courier.tableChanged();
     }

@@ -13,7 +13,6 @@ import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.CompactionState;
 import io.cleave.core.topic.Topic;
-import io.cleave.core.topic.settings.TopicSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -147,7 +146,7 @@ public final class Keeper {
                 sweep.lookAgain(hash);
                 losses.lookAgain(hash);
             });
-            if ((state.topics.mayNeedUpkeep() || keeping.mustKeep(TopicSettings.NONE)) && !isStalled.getAsBoolean()) {
+            if ((state.topics.mayNeedUpkeep() || keeping.concernsPlainTopics()) && !isStalled.getAsBoolean()) {
                 patrol((int) Math.min(earned, MOST_PER_PATROL), now);
             }
         }
@@ -173,11 +172,10 @@ public final class Keeper {
 
     private void patrol(int topics, long now) {
         budget.fitTo(environment.logs().diskUsage(), state.table().logRetention());
-        boolean keepsAll = keeping.mustKeep(TopicSettings.NONE);
         List<Topic> found = new ArrayList<>();
         int[] visited = {0};
         long through = state.topics.scan(new HashRange(nextHash, Long.MAX_VALUE), 0, (item, stamp) -> {
-            if (item instanceof Topic topic && !topic.isDeleted() && (keepsAll || topic.needsUpkeep())) {
+            if (item instanceof Topic topic && !topic.isDeleted() && keeping.concerns(topic)) {
                 found.add(topic);
             }
             return ++visited[0] < topics;

@@ -3,9 +3,12 @@ package io.cleave.core.node.serve;
 import io.cleave.core.archive.Archive;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.rewrite.RewritePlan;
+import io.cleave.core.table.Family;
 import io.cleave.core.table.FormatLevel;
+import io.cleave.core.table.MemberRules;
 import io.cleave.core.table.Retention;
 import io.cleave.core.table.Table;
+import io.cleave.core.topic.Partitioning;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.settings.TopicSettings;
 import java.util.LinkedHashSet;
@@ -29,16 +32,56 @@ public final class Keeping {
         stalledFeeds = new StalledFeeds(state);
     }
 
-    /** Below level 3 the cluster's retention limits a topic's own. Other settings show that this table is out of date. */
     public boolean mustKeep(TopicSettings settings) {
-        Table table = state.table();
-        long reclaimAgeMs =
-                table.formatLevel() >= FormatLevel.THIRD ? table.logRetention().ageMs() : Retention.LONGEST.ageMs();
-        return settings.outlive(reclaimAgeMs, table.retention().ageMs());
+        return settings.outlive(reclaimAgeMs(), state.table().retention().ageMs());
     }
 
     public boolean mustKeep(Topic topic) {
-        return mustKeep(topic.settings()) || stalledFeeds.include(topic);
+        return topic.settings().outlive(reclaimAgeMs(), defaultRetentionMsOf(topic)) || stalledFeeds.include(topic);
+    }
+
+    /** Whether some topics without settings or an archive may need looking after. */
+    public boolean concernsPlainTopics() {
+        return mustKeep(TopicSettings.NONE) || MemberRules.of(state.table()).needUpkeep(reclaimAgeMs());
+    }
+
+    public boolean concerns(Topic topic) {
+        return topic.needsUpkeep() || mustKeep(topic) || familySettingsOf(topic).hasRetention();
+    }
+
+    /**
+     * What its owner trims it by if it has no {@code retention.ms}. Until a topic is secured its records age with their logs, and it
+     * takes their ages from there.
+     */
+    long countedRetentionMsOf(Topic topic) {
+        boolean isCounted = topic.archive() != null || (familySettingsOf(topic).hasRetention() && !mustKeep(topic));
+        return isCounted ? defaultRetentionMsOf(topic) : TopicSettings.UNLIMITED;
+    }
+
+    /** For how long it may be empty, or {@link Family.Members#UNSET}. Its next life would lack any settings and further partitions. */
+    long emptyLifeMsOf(Topic topic) {
+        boolean isPlain = topic.settings().values().isEmpty()
+                && topic.partition() == 0
+                && topic.partitioning().equals(Partitioning.SINGLE);
+        return isPlain ? familySettingsOf(topic).deleteEmptyAfterMs() : Family.Members.UNSET;
+    }
+
+    private long defaultRetentionMsOf(Topic topic) {
+        return topic.settings().mayBeMember()
+                ? MemberRules.of(state.table()).retentionMsOf(topic.name())
+                : state.table().retention().ageMs();
+    }
+
+    private Family.Members familySettingsOf(Topic topic) {
+        return topic.settings().mayBeMember()
+                ? MemberRules.of(state.table()).settingsOf(topic.name())
+                : Family.Members.NONE;
+    }
+
+    /** Below level 3 the cluster's retention limits a topic's own. Other settings show that this table is out of date. */
+    private long reclaimAgeMs() {
+        Table table = state.table();
+        return table.formatLevel() >= FormatLevel.THIRD ? table.logRetention().ageMs() : Retention.LONGEST.ageMs();
     }
 
     /** A feed that is kept only for its receipts outlives no retention, so a backup needn't heed it. But it does outlive a size limit. */
@@ -62,7 +105,7 @@ public final class Keeping {
         return wantsGate && !state.table().rounds().gated();
     }
 
-    /** The next commit may change the cluster's retention, and this owner may hear of it at any later time. */
+    /** The next commit may change the cluster's or a family's retention, and this owner may hear of it at any later time. */
     public void expectNewRetention() {
         polledVersion = state.table().version();
     }

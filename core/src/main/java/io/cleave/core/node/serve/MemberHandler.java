@@ -26,6 +26,7 @@ public final class MemberHandler {
     private final RequestHandler handler;
     private final TopicStore store;
     private final Tickets tickets;
+    private final EmptyMembers empties;
     private final ErrandServer<Carried.Errand, Carried.Reply> errands;
 
     public MemberHandler(
@@ -33,7 +34,9 @@ public final class MemberHandler {
             NodeEnvironment environment,
             RequestHandler handler,
             TopicStore store,
-            TopicOrderHandler orders) {
+            TopicOrderHandler orders,
+            EmptyMembers empties) {
+        this.empties = empties;
         this.state = state;
         this.environment = environment;
         this.handler = handler;
@@ -64,6 +67,7 @@ public final class MemberHandler {
     }
 
     private Carried.Reply promise(Carried.Errand errand, PartitionRef member, @Nullable Topic found, long epoch) {
+        empties.isAsked(member.hash());
         if (predatesALoss(errand)) {
             // A new mark would make the pieces that were promised before the loss pass for repeats.
             return ASK_AGAIN;

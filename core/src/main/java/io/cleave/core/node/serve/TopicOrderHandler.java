@@ -3,6 +3,7 @@ package io.cleave.core.node.serve;
 import io.cleave.core.lifecycle.CreationTokens;
 import io.cleave.core.lifecycle.Losses;
 import io.cleave.core.lifecycle.PartitionDriver;
+import io.cleave.core.lifecycle.ReservedNames;
 import io.cleave.core.lifecycle.SecondPartitions;
 import io.cleave.core.lifecycle.Siblings;
 import io.cleave.core.lifecycle.Tickets;
@@ -154,6 +155,9 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
     }
 
     private Outcome configureAll(Topic first, TopicSettings settings) {
+        if (ReservedNames.lackRoomFor(first.name(), settings, state.table())) {
+            return Outcome.TOO_MANY_CARRIERS;
+        }
         Outcome outcome = configure(first, settings, Outcome.OK);
         return outcome == Outcome.OK && first.partitioning().isCopyingSettings() ? Outcome.PENDING : outcome;
     }
@@ -310,6 +314,9 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
             if (tickets.isOlderThanDeletion(order.token(), epoch, first.hash())) {
                 return TopicResult.of(Outcome.NO_SUCH_TOPIC);
             }
+        }
+        if (ReservedNames.lackRoomFor(first.topic(), order.settings(), state.table())) {
+            return TopicResult.of(Outcome.TOO_MANY_CARRIERS);
         }
         if (!store.keeping.admits(order.settings())) {
             return TopicResult.NOT_OWNER;

@@ -92,7 +92,7 @@ public final class TopicTrimmer {
         }
         if (mayWrite
                 && (!store.keeping.retentionMayHaveChanged() || topic.settings().hasOwnRetention())
-                && TopicRetention.apply(topic, state.table().retention().ageMs(), nowNanos, wallMillis)
+                && count(topic, nowNanos, wallMillis)
                 && (!state.log.isOutOfSpace() || topic.start() > start)) {
             long loggedBefore = store.bytesLogged();
             store.amend(topic);
@@ -101,6 +101,12 @@ public final class TopicTrimmer {
             }
         }
         state.unfed.letGoIfUnfed(topic);
+    }
+
+    private boolean count(Topic topic, long nowNanos, long wallMillis) {
+        return topic.mayHaveRecords()
+                ? TopicRetention.apply(topic, store.keeping.countedRetentionMsOf(topic), nowNanos, wallMillis)
+                : TopicRetention.countEmptiness(topic, store.keeping.emptyLifeMsOf(topic), nowNanos, wallMillis);
     }
 
     /** For a topic that is served here. */

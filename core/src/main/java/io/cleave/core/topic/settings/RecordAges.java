@@ -94,6 +94,11 @@ public final class RecordAges {
         return offset;
     }
 
+    /** Whether everything before the offset is known to have that age. */
+    public boolean haveAllReached(long offset, long ageMs) {
+        return marks.stream().anyMatch(mark -> mark.offset() >= offset && mark.ageMs() >= ageMs);
+    }
+
     /** A change of owner puts the counts out of step with the marks, so the last step is cut short. */
     private long stepMs(long retentionMs) {
         long usualMs = Math.min(retentionMs / SHARES_OF_RETENTION, MAX_STEP_MS);

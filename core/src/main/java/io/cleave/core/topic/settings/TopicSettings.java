@@ -3,6 +3,8 @@ package io.cleave.core.topic.settings;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.MalformedException;
+import io.cleave.core.table.MemberRules;
+import io.cleave.core.table.Table;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
@@ -120,6 +122,26 @@ public record TopicSettings(
 
     public boolean hasOwnRetention() {
         return values.containsKey(TopicSetting.RETENTION_MS);
+    }
+
+    /** A carrier's own {@code retention.ms}, which may be {@link #UNLIMITED}. Otherwise 0. */
+    public long retentionMsForMembers() {
+        long givenMs = isCarrier() && hasOwnRetention() ? valueOf(TopicSetting.RETENTION_MS) : 0;
+        return givenMs < 0 ? UNLIMITED : givenMs;
+    }
+
+    /** As clients are shown them. A family's retention counts as the topic's own, so that a mirror gives it to the copy. */
+    public TopicSettings asShownFor(String topic, Table table) {
+        long retentionMs = MemberRules.of(table).retentionMsOf(topic);
+        if (hasOwnRetention()
+                || !mayBeMember()
+                || retentionMs == table.retention().ageMs()) {
+            return this;
+        }
+        Map<TopicSetting, Long> shown = new EnumMap<>(TopicSetting.class);
+        shown.putAll(values);
+        shown.put(TopicSetting.RETENTION_MS, retentionMs == UNLIMITED ? -1 : retentionMs);
+        return changedTo(shown);
     }
 
     public boolean compacts() {

@@ -181,8 +181,8 @@ public final class AdminClient {
     }
 
     /** Returns the other families. */
-    public List<FamilyView> removeFamily(String prefix) {
-        return List.of(post("/v1/families/remove", new FamilyRemoval(prefix), FamilyView[].class));
+    public List<FamilyView> removeFamily(String prefix, boolean confirm) {
+        return List.of(post("/v1/families/remove", new FamilyRemoval(prefix, confirm), FamilyView[].class));
     }
 
     /** The valid ones, by name. */

@@ -86,7 +86,7 @@ record DescribeConfigsApi(TopicDirectory directory, Supplier<SettingRules> rules
                 .submitThroughFailover(checks, System.nanoTime() + TIMEOUT.toNanos())
                 .thenAccept(results -> thread.execute(() -> {
                     for (int i = 0; i < results.size(); i++) {
-                        open.get(i).describeTopic(results.get(i));
+                        open.get(i).describeTopic(results.get(i), tables.get());
                     }
                     request.answer(response);
                 }))
@@ -122,13 +122,13 @@ record DescribeConfigsApi(TopicDirectory directory, Supplier<SettingRules> rules
             result.setErrorCode(refusal.error().code()).setErrorMessage(refusal.message());
         }
 
-        void describeTopic(TopicResult found) {
+        void describeTopic(TopicResult found, Table table) {
             Refusal refusal = Refusal.ofOrder(found.isDecided() ? found.outcome() : Outcome.NOT_OWNER);
             if (refusal != null) {
                 refuse(refusal);
                 return;
             }
-            TopicSettings settings = found.settings();
+            TopicSettings settings = found.settings().asShownFor(result.resourceName(), table);
             boolean wantsAll = wantedKeys == null || wantedKeys.isEmpty();
             for (TopicSetting setting :
                     wantsAll ? ConfigMessages.shownFor(settings, rules) : EnumSet.allOf(TopicSetting.class)) {

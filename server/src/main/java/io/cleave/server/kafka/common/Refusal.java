@@ -67,6 +67,9 @@ public record Refusal(Errors error, String message) {
     private static final Refusal IS_FEED = new Refusal(
             Errors.POLICY_VIOLATION,
             "a feed takes only copies of its family's records, and neither a feed nor a carrier takes further partitions");
+    private static final Refusal TOO_MANY_CARRIERS = new Refusal(
+            Errors.POLICY_VIOLATION,
+            "the cluster can't note another carrier, so this one's members wouldn't get its retention.ms; have its prefix declared with 'cleave family add' first");
     private static final Refusal KEY_MISSING =
             new Refusal(Errors.INVALID_RECORD, "the topic is compacted, so every record needs a key");
     private static final Refusal TOO_FAR_AHEAD = new Refusal(
@@ -105,6 +108,7 @@ public record Refusal(Errors error, String message) {
             case UNKNOWN -> UNKNOWN;
             case DISK_FULL -> DISK_FULL;
             case TOO_LARGE -> TOO_LARGE;
+            case TOO_MANY_CARRIERS -> TOO_MANY_CARRIERS;
             case IS_FEED -> IS_FEED;
             case FEED_LAGS -> FEED_LAGS;
             case NO_MEMBER -> NO_MEMBER;

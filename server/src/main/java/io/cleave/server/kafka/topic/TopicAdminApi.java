@@ -78,7 +78,7 @@ public final class TopicAdminApi {
                     if (!validateOnly) {
                         changes.values().forEach(change -> auditSettings(request, change, rules));
                     }
-                    request.answer(created(request, changes.values(), rules));
+                    request.answer(created(request, changes.values(), tables.get()));
                 }))
                 .exceptionally(request::fail);
     }
@@ -178,7 +178,8 @@ public final class TopicAdminApi {
     }
 
     private static CreateTopicsResponseData created(
-            KafkaRequest request, Collection<TopicCreator.Change> changes, SettingRules rules) {
+            KafkaRequest request, Collection<TopicCreator.Change> changes, Table table) {
+        SettingRules rules = SettingRules.of(table);
         CreateTopicsResponseData response = new CreateTopicsResponseData();
         List<CreatableTopicConfigs> defaults = configsOf(TopicSettings.NONE, rules);
         for (TopicCreator.Change change : changes) {
@@ -189,10 +190,11 @@ public final class TopicAdminApi {
                 request.access().auditRefusal(change.topic(), Errors.POLICY_VIOLATION);
             }
             if (refusal == null) {
+                TopicSettings shown = change.settings().asShownFor(change.topic(), table);
                 result.setErrorMessage(null)
                         .setTopicId(change.id())
                         .setNumPartitions(change.count())
-                        .setConfigs(change.settings().version() == 0 ? defaults : configsOf(change.settings(), rules))
+                        .setConfigs(shown.version() == 0 ? defaults : configsOf(shown, rules))
                         .setReplicationFactor(COPIES);
             } else {
                 result.setErrorCode(refusal.error().code()).setErrorMessage(refusal.message());
