@@ -30,7 +30,7 @@ final class DiskPass implements Runnable {
     private static final int DENSE = 8;
 
     /** The same, if its blocks would first have to be brought into the page cache, which is neither paced nor done side by side. */
-    private static final int DENSE_WHEN_COLD = 32;
+    private static final int DENSE_WHEN_COLD = 16;
 
     private static final int NEAR_BYTES = 1 << 20;
     private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
@@ -175,8 +175,10 @@ final class DiskPass implements Runnable {
             return new Stop(key, after, EntryStore.LARGE_ENTRY_BYTES, null);
         }
         FileLocation place = find(key);
-        // A large entry has to be read whole once, to be checked.
-        if (place == null || (place.length() > worthBytes && place.length() < EntryStore.LARGE_ENTRY_BYTES)) {
+        // A large entry without checksums for its blocks has to be read whole once, to be checked.
+        if (place == null
+                || (place.length() > worthBytes
+                        && (place.length() < EntryStore.LARGE_ENTRY_BYTES || place.sums() != null))) {
             return new Stop(key, after, EntryStore.LARGE_ENTRY_BYTES, place);
         }
         if (parts.prefetcher().loadOf(key) == null && (span == null || !span.add(place))) {

@@ -1,68 +1,68 @@
 package io.cleave.server.log.builtin.bookie;
 
+import io.cleave.server.log.builtin.disk.BlockSums;
 import io.cleave.server.log.builtin.disk.ReadAheadBuffer;
+import io.cleave.server.log.builtin.disk.io.Blocks;
 import io.cleave.server.log.builtin.wire.Envelope;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
-import java.util.zip.CRC32C;
 
-/**
- * Where a checked entry's payload lies on a bookie's disk, with a checksum for each block. An entry has only one
- * checksum of its own, so without these every small record would cost a read of the whole entry.
- */
+/** Reads single records of an entry's payload from a bookie's disk, and checks each block against its {@link BlockSums}. */
 final class EntryBlocks {
-    private static final int BLOCK_BYTES = 4096;
-
     /** Its objects and those of its place in a cache, as measured in a node's heap. */
-    private static final int OVERHEAD_BYTES = 400;
+    private static final int OVERHEAD_BYTES = 480;
 
     /** A fresh block for each small record would be most of a bookie's garbage. */
-    private static final int SCRATCH_BYTES = 4 * BLOCK_BYTES;
+    private static final int SCRATCH_BYTES = 4 * Blocks.BYTES;
+
+    /** One topic's reader may come to an entry twice. An entry that more want is likely to be wanted by many. */
+    private static final int VISITS_BEFORE_CACHING = 3;
 
     private static final ThreadLocal<ByteBuffer> SCRATCH =
             ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(SCRATCH_BYTES));
 
-    record Place(Path file, long offset) {}
+    /** Of the payload. */
+    record Place(Path file, long offset, int length) {}
 
     private final Place place;
-    private final int length;
-    private final int[] checksums;
-    private volatile boolean revisited;
+    private final BlockSums sums;
 
-    EntryBlocks(Place place, ByteBuf payload) {
+    // Guarded by this. The visits are those that have wanted a block which no earlier one had.
+    private final BitSet blocksRead = new BitSet();
+    private int lastVisit;
+    private int visits;
+
+    EntryBlocks(Place place, BlockSums sums) {
         this.place = place;
-        length = payload.readableBytes();
-        checksums = new int[(length + BLOCK_BYTES - 1) / BLOCK_BYTES];
-        Arrays.setAll(checksums, block -> checksum(payload.nioBuffer(block * BLOCK_BYTES, sizeOf(block))));
+        this.sums = sums;
     }
 
     int length() {
-        return length;
+        return place.length();
     }
 
     /** Whether it has been brought into the page cache. */
-    boolean wasCached() {
-        return revisited;
+    synchronized boolean wasCached() {
+        return visits >= VISITS_BEFORE_CACHING;
     }
 
     /** Its path is its own, and is kept both as bytes and as text. */
     int heapBytes() {
-        return OVERHEAD_BYTES + 2 * place.file().toString().length() + Integer.BYTES * checksums.length;
+        return OVERHEAD_BYTES + 2 * place.file().toString().length() + sums.bytes() + sums.bytes() / Byte.SIZE;
     }
 
     /** Fails if the file no longer holds the bytes that were checked. The thread's next read may overwrite the result. */
     ByteBuf readRecord(ReadAheadBuffer readAhead, int position) throws IOException {
-        if (!revisited && !readAhead.holds(place.file(), place.offset(), length)) {
-            // An entry that two requests want is likely to be wanted by more.
-            revisited = true;
-            readAhead.cache(place.file(), place.offset(), length);
+        checkWithin(position, Integer.BYTES);
+        if (!readAhead.holds(place.file(), place.offset(), length()) && becomesPopular(readAhead, blockOf(position))) {
+            readAhead.cache(place.file(), place.offset(), length());
         }
-        int within = position % BLOCK_BYTES;
+        int within = position - startOf(blockOf(position));
         ByteBuf blocks = read(readAhead, position, Integer.BYTES);
         ByteBuf record = Envelope.recordAt(blocks, within);
         if (record == null) {
@@ -72,33 +72,51 @@ final class EntryBlocks {
         return Objects.requireNonNull(record);
     }
 
-    /** The whole blocks around a stretch of the payload. */
-    private ByteBuf read(ReadAheadBuffer readAhead, int from, long bytes) throws IOException {
-        if (from + bytes > length) {
+    private synchronized boolean becomesPopular(ReadAheadBuffer visit, int block) {
+        if (wasCached() || blocksRead.get(block)) {
+            return false;
+        }
+        blocksRead.set(block);
+        visits += lastVisit == System.identityHashCode(visit) ? 0 : 1;
+        lastVisit = System.identityHashCode(visit);
+        return wasCached();
+    }
+
+    private void checkWithin(int from, long bytes) throws IOException {
+        if (from < 0 || from + bytes > length()) {
             throw new IOException("the entry has no record at " + from);
         }
-        int first = from / BLOCK_BYTES;
-        int last = (int) (from + bytes - 1) / BLOCK_BYTES;
-        int size = (last - first) * BLOCK_BYTES + sizeOf(last);
+    }
+
+    /** All of the payload that shares a block with a stretch of it. */
+    private ByteBuf read(ReadAheadBuffer readAhead, int from, long bytes) throws IOException {
+        checkWithin(from, bytes);
+        int first = blockOf(from);
+        int last = blockOf((int) (from + bytes - 1));
+        int start = startOf(first);
+        int size = startOf(last + 1) - start;
         ByteBuffer blocks = size > SCRATCH_BYTES
                 ? ByteBuffer.allocate(size)
                 : SCRATCH.get().clear().limit(size);
-        readAhead.fill(blocks, place.file(), place.offset() + (long) first * BLOCK_BYTES);
+        readAhead.fill(blocks, place.file(), place.offset() + start);
         for (int block = first; block <= last; block++) {
-            if (checksum(blocks.slice((block - first) * BLOCK_BYTES, sizeOf(block))) != checksums[block]) {
+            if (!sums.matches(block, blocks.slice(startOf(block) - start, startOf(block + 1) - startOf(block)))) {
                 throw new IOException(place.file() + " has changed since it was checked");
             }
         }
         return Unpooled.wrappedBuffer(blocks.rewind());
     }
 
-    private int sizeOf(int block) {
-        return Math.min(BLOCK_BYTES, length - block * BLOCK_BYTES);
+    private int blockOf(int position) {
+        return (bytesBeforePayload() + position) / Blocks.BYTES;
     }
 
-    private static int checksum(ByteBuffer bytes) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes);
-        return (int) crc.getValue();
+    /** As a position in the payload. */
+    private int startOf(int block) {
+        return Math.max(0, Math.min(length(), block * Blocks.BYTES - bytesBeforePayload()));
+    }
+
+    private int bytesBeforePayload() {
+        return (int) (place.offset() % Blocks.BYTES);
     }
 }

@@ -2,6 +2,7 @@ package io.cleave.server.log.builtin.bookie;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import io.cleave.server.log.builtin.disk.BlockSums;
 import io.cleave.server.log.builtin.disk.DamageException;
 import io.cleave.server.log.builtin.disk.EntryStore;
 import io.cleave.server.log.builtin.disk.FileLocation;
@@ -14,8 +15,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * On a bookie, answers a read of one record: cuts it out and gives it a checksum of its own. The first read of an entry
- * checks all of it. Later ones read only the {@link EntryBlocks blocks} that they need.
+ * On a bookie, answers a read of one record: cuts it out and gives it a checksum of its own. Of a large entry it reads only
+ * the {@link EntryBlocks blocks} that it needs. If the index has no checksums for those, the first read checks all of it and makes them.
  */
 final class RecordCutter implements RecordSource {
 
@@ -47,13 +48,17 @@ final class RecordCutter implements RecordSource {
     @Nullable
     ByteBuf cut(ReadAheadBuffer readAhead, EntryKey key, @Nullable FileLocation known, int position)
             throws IOException {
-        ByteBuf record = fromBlocks(readAhead, key, position);
+        ByteBuf record = fromBlocks(readAhead, key, checked.getIfPresent(key), position);
         if (record != null) {
             return record;
         }
         FileLocation place =
                 known != null ? known : store.find(key.ledgerId(), key.entry()).orElse(null);
-        return place == null ? null : fromWholeEntry(store.read(readAhead, place), place, position);
+        if (place == null) {
+            return null;
+        }
+        record = place.sums() == null ? null : fromBlocks(readAhead, key, remember(place, place.sums()), position);
+        return record != null ? record : fromWholeEntry(store.read(readAhead, place), place, position);
     }
 
     /** The size of an entry whose records can be read without the rest of it, or -1. */
@@ -72,16 +77,24 @@ final class RecordCutter implements RecordSource {
     ByteBuf check(FileLocation place, ByteBuf stored) {
         ByteBuf payload = Envelope.stored(place.ledgerId()).unwrap(place.id(), stored);
         EntryKey key = new EntryKey(place.ledgerId(), place.id());
-        if (payload != null && place.length() >= EntryStore.LARGE_ENTRY_BYTES && checkedBytes(key) < 0) {
-            EntryStore.Location entry = store.locate(place);
-            int header = stored.readableBytes() - payload.readableBytes();
-            checked.put(key, new EntryBlocks(new EntryBlocks.Place(entry.file(), entry.offset() + header), payload));
+        if (payload != null
+                && place.sums() == null
+                && place.length() >= EntryStore.LARGE_ENTRY_BYTES
+                && checkedBytes(key) < 0) {
+            remember(place, BlockSums.of(payload, place.payloadOffset()));
         }
         return payload;
     }
 
-    private @Nullable ByteBuf fromBlocks(ReadAheadBuffer readAhead, EntryKey key, int position) {
-        EntryBlocks blocks = checked.getIfPresent(key);
+    private EntryBlocks remember(FileLocation place, BlockSums sums) {
+        var payload = new EntryBlocks.Place(store.locate(place).file(), place.payloadOffset(), place.payloadBytes());
+        EntryBlocks blocks = new EntryBlocks(payload, sums);
+        checked.put(new EntryKey(place.ledgerId(), place.id()), blocks);
+        return blocks;
+    }
+
+    private @Nullable ByteBuf fromBlocks(
+            ReadAheadBuffer readAhead, EntryKey key, @Nullable EntryBlocks blocks, int position) {
         try {
             return blocks == null ? null : blocks.readRecord(readAhead, position);
         } catch (IOException damagedOrMoved) {

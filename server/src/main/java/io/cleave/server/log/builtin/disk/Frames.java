@@ -28,7 +28,13 @@ final class Frames {
 
     static FileLocation placeOf(ByteBuf entry, FileId file, long offset) {
         int at = entry.readerIndex();
-        return new FileLocation(entry.getLong(at), entry.getLong(at + Long.BYTES), file, offset, entry.readableBytes());
+        return new FileLocation(
+                entry.getLong(at),
+                entry.getLong(at + Long.BYTES),
+                file,
+                offset,
+                entry.readableBytes(),
+                BlockSums.ofEntry(entry, offset + HEADER_BYTES));
     }
 
     /** The length of entry that the header at an offset announces, or -1 if there is no header. */
@@ -51,7 +57,8 @@ final class Frames {
     /** Whether a buffer holds the sound frame that belongs there. If so, its readable bytes are then the entry. */
     static boolean unwrap(ByteBuf frame, FileLocation place) {
         return unwrap(frame, place.file(), place.length())
-                && placeOf(frame, place.file(), place.offset()).equals(place);
+                && frame.getLong(frame.readerIndex()) == place.ledgerId()
+                && frame.getLong(frame.readerIndex() + Long.BYTES) == place.id();
     }
 
     private static boolean unwrap(ByteBuf frame, FileId file, int length) {

@@ -288,9 +288,13 @@ final class Index implements AutoCloseable {
                     LEDGER_IN_FILE.key(place.file().number(), place.ledgerId()),
                     IndexKeys.value(ids.lowest(), ids.highest()));
         }
-        ByteBuffer value = ByteBuffer.allocate(3 * Long.BYTES + Integer.BYTES);
+        BlockSums sums = place.sums();
+        ByteBuffer value = ByteBuffer.allocate(3 * Long.BYTES + Integer.BYTES + (sums == null ? 0 : sums.bytes()));
         value.putLong(place.file().number()).putLong(place.file().salt());
         value.putLong(place.offset()).putInt(place.length());
+        if (sums != null) {
+            sums.writeTo(value);
+        }
         batch.put(ENTRY.key(place.ledgerId(), place.id()), value.array());
         newest = place;
         bytesSinceMark += place.end() - place.offset();
@@ -317,6 +321,7 @@ final class Index implements AutoCloseable {
 
     private static FileLocation placeOf(long ledgerId, long id, byte[] value) {
         ByteBuffer in = ByteBuffer.wrap(value);
-        return new FileLocation(ledgerId, id, new FileId(in.getLong(), in.getLong()), in.getLong(), in.getInt());
+        return new FileLocation(
+                ledgerId, id, new FileId(in.getLong(), in.getLong()), in.getLong(), in.getInt(), BlockSums.read(in));
     }
 }

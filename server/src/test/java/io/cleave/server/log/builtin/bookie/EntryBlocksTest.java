@@ -3,6 +3,7 @@ package io.cleave.server.log.builtin.bookie;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cleave.server.log.builtin.disk.BlockSums;
 import io.cleave.server.log.builtin.disk.ReadAheadBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -30,11 +31,12 @@ class EntryBlocksTest {
     void recordsAreReadAcrossBlockBordersAndNeverFromADamagedBlock() throws IOException {
         byte[] file = new byte[OFFSET + 20_000];
         new Random(1).nextBytes(file);
-        Map<Integer, Integer> lengthsAt = Map.of(0, 100, 4094, 9_000, 19_990, 6);
+        Map<Integer, Integer> lengthsAt = Map.of(0, 100, 4087, 9_000, 19_990, 6);
         lengthsAt.forEach((position, length) -> ByteBuffer.wrap(file).putInt(OFFSET + position, length));
         Path path = Files.write(folder.resolve("0.log"), file);
-        EntryBlocks blocks =
-                new EntryBlocks(new EntryBlocks.Place(path, OFFSET), Unpooled.wrappedBuffer(file, OFFSET, 20_000));
+        EntryBlocks blocks = new EntryBlocks(
+                new EntryBlocks.Place(path, OFFSET, 20_000),
+                BlockSums.of(Unpooled.wrappedBuffer(file, OFFSET, 20_000), OFFSET));
 
         for (Map.Entry<Integer, Integer> record : lengthsAt.entrySet()) {
             int from = OFFSET + record.getKey() + Integer.BYTES;
@@ -45,7 +47,7 @@ class EntryBlocksTest {
 
         file[OFFSET + 10_000]++;
         Files.write(path, file);
-        assertThatThrownBy(() -> read(blocks, 4094)).hasMessageContaining("has changed");
+        assertThatThrownBy(() -> read(blocks, 4087)).hasMessageContaining("has changed");
     }
 
     @Test
@@ -53,7 +55,8 @@ class EntryBlocksTest {
         ByteBuf payload = Unpooled.wrappedBuffer(new byte[100]);
         long before = liveHeapBytes();
         List<EntryBlocks> remembered = IntStream.range(0, 100_000)
-                .mapToObj(i -> new EntryBlocks(new EntryBlocks.Place(folder.resolve("d".repeat(200) + i), 0), payload))
+                .mapToObj(i -> new EntryBlocks(
+                        new EntryBlocks.Place(folder.resolve("d".repeat(200) + i), 0, 100), BlockSums.of(payload, 0)))
                 .toList();
         long counted = remembered.stream().mapToLong(EntryBlocks::heapBytes).sum();
 

@@ -144,7 +144,7 @@ class EntryStoreTest {
         loseIndex();
         FileId file = EntryFiles.list(root.resolve("entries")).get(0);
         try (Index index = new Index(root.resolve("index"))) {
-            index.add(List.of(new FileLocation(LEDGER, 0, file, 0, 100)));
+            index.add(List.of(new FileLocation(LEDGER, 0, file, 0, 100, null)));
             index.moveMark();
         }
         open();
