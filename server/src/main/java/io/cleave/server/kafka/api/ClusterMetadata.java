@@ -152,7 +152,8 @@ public final class ClusterMetadata {
         return new MetadataResponseBroker()
                 .setNodeId(node.id())
                 .setHost(node.kafka().host())
-                .setPort(node.kafka().port());
+                .setPort(node.kafka().port())
+                .setRack(ReplicaSet.rackOf(node));
     }
 
     private MetadataResponsePartition partitionOn(Route route) {

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.types.RawTaggedField;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells clients that hold the ring where this node's topics are about to go, so that they connect before they are sent there.
@@ -18,7 +19,8 @@ import org.apache.kafka.common.protocol.types.RawTaggedField;
  */
 public final class DestinationHints {
     /** What a refusal names under KIP-951, which spares a stock client the wait for a round of metadata. */
-    public record Leader(int node, Address address, int epoch) {}
+    public record Leader(
+            int node, Address address, int epoch, @Nullable String rack) {}
 
     private record Notice(long tableVersion, List<RawTaggedField> fields) {}
 
@@ -49,7 +51,8 @@ public final class DestinationHints {
         Route route = table.routeOf(hash);
         return Optional.ofNullable(table.member(route.node()))
                 .filter(owner -> owner.id() != self)
-                .map(owner -> new Leader(owner.id(), owner.info().kafka(), (int) route.epoch()));
+                .map(owner -> new Leader(
+                        owner.id(), owner.info().kafka(), (int) route.epoch(), ReplicaSet.rackOf(owner.info())));
     }
 
     private List<RawTaggedField> fieldsFor(Table table) {

@@ -108,7 +108,8 @@ record PollReport(
                     .add(new NodeEndpoint()
                             .setNodeId(leader.node())
                             .setHost(leader.address().host())
-                            .setPort(leader.address().port()));
+                            .setPort(leader.address().port())
+                            .setRack(leader.rack()));
         }
     }
 

@@ -424,7 +424,8 @@ public final class ProduceApi {
                                 new NodeEndpoint()
                                         .setNodeId(leader.node())
                                         .setHost(leader.address().host())
-                                        .setPort(leader.address().port()),
+                                        .setPort(leader.address().port())
+                                        .setRack(leader.rack()),
                                 leader.epoch()));
             }
         }
