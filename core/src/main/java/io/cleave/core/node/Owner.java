@@ -148,7 +148,7 @@ public final class Owner implements Logs.Listener {
         transactors =
                 new TransactorHandler(state, environment, settings, waiting, couriers.ends, checkpointer::cutEntry);
         trimmer = new TopicTrimmer(state, handler, store, ordering, environment.clock());
-        keeper = new Keeper(state, environment, settings, store, trimmer, this::lookAfter);
+        keeper = new Keeper(state, environment, settings, store, trimmer, this::lookAfter, this::fenced);
         sweeps = new SweepReporter(state, environment, keeper::report);
         pledger = new RetentionPledger(state, store.keeping, environment.network(), 4 * settings.chunkTopics());
         names = new NameScanner(state, environment, groups, 4 * settings.chunkTopics());
@@ -333,6 +333,7 @@ public final class Owner implements Logs.Listener {
             state.log.abandon();
             handler.abandonHeld();
             carriers.abandon();
+            keeper.abandon();
             groups.abandon();
             grants.abandon();
             transactors.abandon();

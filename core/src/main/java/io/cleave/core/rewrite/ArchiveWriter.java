@@ -7,6 +7,7 @@ import io.cleave.core.archive.Extent;
 import io.cleave.core.archive.Provenance;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.log.RecordKind;
+import io.cleave.core.table.PackTiers;
 import io.cleave.core.topic.StoredBatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ final class ArchiveWriter {
     private final LongFunction<Optional<Provenance>> provenances;
     private final List<Extent> segments = new ArrayList<>();
     private final List<CompletableFuture<Extent>> blocks = new ArrayList<>();
+    private int tier = PackTiers.NONE;
     private ByteWriter block;
     private int blockBatches;
     private long blockFrom;
@@ -62,6 +64,11 @@ final class ArchiveWriter {
         return segmentBytes > 0 && segmentBytes < site.limits().smallSegmentBytes();
     }
 
+    /** Where the next batches go. A segment lies in one log. */
+    CompletableFuture<Void> useTier(int next) {
+        return next == tier ? DONE : closeSegment().thenRun(() -> tier = next);
+    }
+
     /** Lists a segment that stays where it is. */
     CompletableFuture<Void> keep(Extent segment) {
         return closeSegment().thenRun(() -> {
@@ -93,11 +100,11 @@ final class ArchiveWriter {
     }
 
     /** Writes a catalogue of the segments if there are several, and gives the archive's root. */
-    CompletableFuture<Extent> rootOver(List<Extent> all) {
-        return rootOver(all, Extent.DIRECTORY + 1);
+    CompletableFuture<Extent> rootOver(List<Extent> all, int catalogueTier) {
+        return rootOver(all, Extent.DIRECTORY + 1, catalogueTier);
     }
 
-    private CompletableFuture<Extent> rootOver(List<Extent> parts, int level) {
+    private CompletableFuture<Extent> rootOver(List<Extent> parts, int level, int catalogueTier) {
         if (parts.size() == 1) {
             return CompletableFuture.completedFuture(parts.get(0));
         }
@@ -105,7 +112,8 @@ final class ArchiveWriter {
         List<List<Extent>> groups = IntStream.iterate(0, first -> first < parts.size(), first -> first + fanout)
                 .mapToObj(first -> parts.subList(first, Math.min(parts.size(), first + fanout)))
                 .toList();
-        return Futures.all(groups, group -> writeList(group, level)).thenCompose(lists -> rootOver(lists, level + 1));
+        return Futures.all(groups, group -> writeList(group, level, catalogueTier))
+                .thenCompose(lists -> rootOver(lists, level + 1, catalogueTier));
     }
 
     /** Says whether all of them went in. */
@@ -134,7 +142,7 @@ final class ArchiveWriter {
         long timestamp = blockTimestamp;
         long bytes = blockBytes;
         provenances.apply(blockFrom).ifPresent(its -> ArchiveRecords.addProvenance(block, its));
-        blocks.add(site.write(RecordKind.BLOCK, ArchiveRecords.finish(block))
+        blocks.add(site.write(tier, RecordKind.BLOCK, ArchiveRecords.finish(block))
                 .thenApply(
                         position -> new Extent(Extent.BLOCK, position, position.entry(), blockEnd, timestamp, bytes)));
         block = records.begin();
@@ -144,11 +152,11 @@ final class ArchiveWriter {
     }
 
     private CompletableFuture<Extent> list(List<Extent> parts, int level) {
-        return parts.size() == 1 ? CompletableFuture.completedFuture(parts.get(0)) : writeList(parts, level);
+        return parts.size() == 1 ? CompletableFuture.completedFuture(parts.get(0)) : writeList(parts, level, tier);
     }
 
-    private CompletableFuture<Extent> writeList(List<Extent> parts, int level) {
-        return site.write(RecordKind.EXTENTS, records.listOf(parts))
+    private CompletableFuture<Extent> writeList(List<Extent> parts, int level, int inTier) {
+        return site.write(inTier, RecordKind.EXTENTS, records.listOf(parts))
                 .thenApply(position -> Extent.over(parts, level, position));
     }
 }

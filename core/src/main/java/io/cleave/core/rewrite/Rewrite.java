@@ -7,6 +7,8 @@ import io.cleave.core.archive.Extent;
 import io.cleave.core.archive.Gaps;
 import io.cleave.core.archive.Provenance;
 import io.cleave.core.log.LostEntryException;
+import io.cleave.core.log.RecordPosition;
+import io.cleave.core.table.PackTiers;
 import io.cleave.core.topic.BatchFormat;
 import io.cleave.core.topic.KeptView;
 import io.cleave.core.topic.StoredBatch;
@@ -35,6 +37,9 @@ public final class Rewrite {
     /** Each writes the whole catalogue. */
     private static final int MAX_PUBLICATIONS = 32;
 
+    /** Stands for any log that the tail may lie in. */
+    private static final long OWN_LOG = 0;
+
     private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
 
     private final RewritePlan plan;
@@ -47,9 +52,13 @@ public final class Rewrite {
     /** The cut in each log that the archive uses. */
     private final Map<Long, Long> cuts = new ConcurrentHashMap<>();
 
+    /** Of the packs' logs that a restore may have cut short. They are other logs than the one that led to them, so that can outlast them. */
+    private final Map<Long, Long> packEnds = new ConcurrentHashMap<>();
+
     /** The segments that it hasn't come to yet. */
     private final Deque<Extent> ahead = new ArrayDeque<>();
 
+    private PackRules.Choice choice = PackRules.Choice.OWN_LOG;
     private long start;
     private long tailMovesTo;
     private long archivedTo;
@@ -76,7 +85,8 @@ public final class Rewrite {
         return DONE.thenComposeAsync(ready -> findWhatMustMove(), worker)
                 .thenComposeAsync(found -> compaction == null ? DONE : compaction.survey(List.copyOf(ahead)), worker)
                 .thenCompose(surveyed -> Futures.repeatWhile(() -> !ahead.isEmpty(), this::takeSegment, worker))
-                .thenCompose(taken -> source.readTail(tailStart(), this::wantsTailAt, this::takeFromTail))
+                .thenCompose(taken -> tailMovesTo > tailStart() ? chooseTier(OWN_LOG, tailMovesTo) : DONE)
+                .thenCompose(chosen -> source.readTail(tailStart(), this::wantsTailAt, this::takeFromTail))
                 .thenCompose(taken -> awaitsOperator()
                         ? CompletableFuture.failedFuture(new IllegalStateException(source.describeLoss()))
                         : standInForLostEnd())
@@ -95,6 +105,7 @@ public final class Rewrite {
                         Futures.all(
                                 view.archive().needs(),
                                 need -> cutOf(need.logId()).thenAccept(cut -> cuts.put(need.logId(), cut))),
+                        Futures.all(view.archive().needs(), need -> findPackEnd(need.logId())),
                         source.segments().thenAccept(ahead::addAll))
                 .thenRun(() -> {
                     if (tailMovesTo > Math.max(view.stable(), tailStart())) {
@@ -123,6 +134,12 @@ public final class Rewrite {
                 : site.firstKept(logId).thenApply(first -> Math.max(first, cut));
     }
 
+    private CompletableFuture<Void> findPackEnd(long logId) {
+        return plan.standing() == RewritePlan.Standing.SECURED || PackTiers.of(logId) == PackTiers.NONE
+                ? DONE
+                : site.logs().soundEntries(logId).thenAccept(sound -> packEnds.put(logId, sound.to()));
+    }
+
     private long tailStart() {
         return Math.max(start, view.tailStart());
     }
@@ -137,12 +154,40 @@ public final class Rewrite {
                     .thin(segment, Math.max(start, writer.end()), ahead.isEmpty())
                     .thenCompose(thinned -> publishIfDue());
         }
-        return source.readSegment(segment, Math.max(start, writer.end()), next -> true, this::copy)
+        return chooseTier(segment.position().logId(), segment.end())
+                .thenCompose(
+                        chosen -> source.readSegment(segment, Math.max(start, writer.end()), next -> true, this::copy))
                 .thenCompose(copied -> publishIfDue());
     }
 
+    /** For records that are about to be copied from that log. */
+    private CompletableFuture<Void> chooseTier(long logId, long end) {
+        if (!joinsCopies(logId)) {
+            choice = site.packing().forRecords(PackTiers.of(logId), end);
+        }
+        return writer.useTier(choice.tier());
+    }
+
+    private boolean joinsCopies(long logId) {
+        return writer.wantsMore() && choice.takesIn(logId);
+    }
+
+    /** A topic that has changed is likely to do so again, so its catalogue gets no long stay. */
+    private int catalogueTier(List<Extent> segments) {
+        Extent old = view.archive().root();
+        return writer.bytesAdded() == 0 && old != null && old.reachesBelow(plan.cut())
+                ? site.packing()
+                        .forCatalogue(
+                                PackTiers.of(old.position().logId()),
+                                segments.get(0).end())
+                : PackTiers.NONE;
+    }
+
     private boolean mustMove(Extent segment) {
-        return !segment.isSegment() || segment.reachesBelow(logId -> Objects.requireNonNull(cuts.get(logId)));
+        RecordPosition last = segment.position();
+        return !segment.isSegment()
+                || last.entry() >= packEnds.getOrDefault(last.logId(), Long.MAX_VALUE)
+                || segment.reachesBelow(logId -> Objects.requireNonNull(cuts.get(logId)));
     }
 
     private boolean copiesOnlyTheCut() {
@@ -156,7 +201,9 @@ public final class Rewrite {
         if (mustMove(segment) || copiesOnlyTheCut()) {
             return mustMove(segment);
         }
-        boolean hasCopiedNeighbour = writer.wantsMore() || (ahead.isEmpty() && tailMovesTo > tailStart());
+        long logId = segment.position().logId();
+        boolean hasCopiedNeighbour = joinsCopies(logId)
+                || (ahead.isEmpty() && tailMovesTo > tailStart() && PackTiers.of(logId) == PackTiers.NONE);
         return (compaction != null && writer.end() < compaction.end())
                 || (hasCopiedNeighbour && segment.bytes() < site.limits().smallSegmentBytes());
     }
@@ -167,7 +214,7 @@ public final class Rewrite {
         }
         return offset < tailMovesTo
                 || (compaction != null && offset < compaction.end())
-                || (writer.wantsMore() && !hasLapsed());
+                || (joinsCopies(OWN_LOG) && !hasLapsed());
     }
 
     private boolean hasLapsed() {
@@ -257,7 +304,7 @@ public final class Rewrite {
 
             return segments.isEmpty()
                     ? site.publish(archiveOf(null, segments, isFinished), start)
-                    : writer.rootOver(segments)
+                    : writer.rootOver(segments, catalogueTier(segments))
                             .thenCompose(root -> site.publish(archiveOf(root, segments, isFinished), start));
         });
     }

@@ -12,6 +12,9 @@ import io.cleave.core.topic.TopicMemory;
  * @param leastDirtyBytes fewer new bytes than this aren't worth a pass of compaction
  * @param maxKeys how many keys a pass holds in memory at a time
  * @param memoryBytes for all of a node's rewrites together
+ * @param packs whether copies go to logs that last as long as their records, so that they aren't copied again in every reclaim
+ *     age. It is off because only the simulator has such logs so far. Turn it on once the built-in engine has them: see
+ *     journal/packing.md
  */
 public record RewriteLimits(
         int blockBytes,
@@ -22,9 +25,47 @@ public record RewriteLimits(
         int readBytes,
         int leastDirtyBytes,
         int maxKeys,
-        long memoryBytes) {
+        long memoryBytes,
+        boolean packs) {
     private static final long MAX_MEMORY_BYTES = 256 << 20;
     private static final int SHARES_OF_TOPIC_MEMORY = 8;
+
+    public RewriteLimits(
+            int blockBytes,
+            int bytesPerEntry,
+            int smallSegmentBytes,
+            int segmentBytes,
+            int catalogueFanout,
+            int readBytes,
+            int leastDirtyBytes,
+            int maxKeys,
+            long memoryBytes) {
+        this(
+                blockBytes,
+                bytesPerEntry,
+                smallSegmentBytes,
+                segmentBytes,
+                catalogueFanout,
+                readBytes,
+                leastDirtyBytes,
+                maxKeys,
+                memoryBytes,
+                false);
+    }
+
+    public RewriteLimits withPacks(boolean on) {
+        return new RewriteLimits(
+                blockBytes,
+                bytesPerEntry,
+                smallSegmentBytes,
+                segmentBytes,
+                catalogueFanout,
+                readBytes,
+                leastDirtyBytes,
+                maxKeys,
+                memoryBytes,
+                on);
+    }
 
     public static RewriteLimits of(TopicMemory memory) {
         long bytes = Math.min(MAX_MEMORY_BYTES, memory.capacityBytes() / SHARES_OF_TOPIC_MEMORY);

@@ -26,8 +26,12 @@ public interface RewriteSite {
     /** The first entry that a log still had at some moment after the owner learned of the rewrite's cut. */
     CompletableFuture<Long> firstKept(long logId);
 
-    /** Adds a record to the owner's log. Whatever is added or published afterwards becomes durable no sooner. */
-    CompletableFuture<RecordPosition> write(RecordKind kind, byte[] body);
+    default PackRules packing() {
+        return PackRules.OFF;
+    }
+
+    /** Adds a record to the owner's log of that tier. Whatever is published afterwards becomes durable no sooner. */
+    CompletableFuture<RecordPosition> write(int tier, RecordKind kind, byte[] body);
 
     /** Gives the partition this archive, and at least this start. It fails if the partition has changed under the rewrite. */
     CompletableFuture<Void> publish(Archive archive, long start);

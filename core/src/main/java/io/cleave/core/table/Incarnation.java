@@ -16,8 +16,9 @@ public record Incarnation(int node, long joinedAt) {
         return joinedAt << 16 | node;
     }
 
+    /** Also of one of its {@linkplain PackTiers packs' logs}. */
     public static Incarnation ofLog(long logId) {
-        return new Incarnation((int) (logId & MAX_NODE_ID), logId >>> 16);
+        return new Incarnation((int) (logId & MAX_NODE_ID), PackTiers.withoutTier(logId) >>> 16);
     }
 
     @Override

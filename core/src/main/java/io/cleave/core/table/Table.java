@@ -128,6 +128,16 @@ public final class Table {
         return retention().ofLogs(rounds().earlyAgeMs());
     }
 
+    /** At which this log's entries are asked for. An operator's time for reclaiming promises erasure, so it limits packs too. */
+    public long reclaimAgeMsOf(long logId) {
+        int tier = PackTiers.of(logId);
+        if (tier == PackTiers.NONE) {
+            return logRetention().ageMs();
+        }
+        long limitMs = retention().reclaimAfterMs();
+        return Math.min(PackTiers.lifeMs(tier), limitMs == Retention.AUTOMATIC ? Long.MAX_VALUE : limitMs);
+    }
+
     public Rounds rounds() {
         return state.rounds();
     }

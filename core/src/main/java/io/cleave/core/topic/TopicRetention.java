@@ -4,6 +4,7 @@ import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.settings.RecordAges;
 import io.cleave.core.topic.settings.RecordSizes;
 import io.cleave.core.topic.settings.TopicSettings;
+import java.util.function.LongUnaryOperator;
 
 /** Moves a {@link Topic}'s start by its own limits of age and size. */
 public final class TopicRetention {
@@ -56,6 +57,11 @@ public final class TopicRetention {
 
     public static boolean hasBeenEmptyFor(Topic topic, long limitMs) {
         return !topic.mayHaveRecords() && topic.ages != null && topic.ages.haveAllReached(topic.end, limitMs);
+    }
+
+    /** As {@link RecordAges#asTheyStand}. */
+    public static LongUnaryOperator agesOf(Topic topic) {
+        return topic.ages == null ? offset -> 0 : topic.ages.asTheyStand();
     }
 
     /** For {@code retention.bytes}. Says whether it has noted the size. */

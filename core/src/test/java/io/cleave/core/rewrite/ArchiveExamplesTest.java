@@ -18,6 +18,7 @@ import io.cleave.core.log.RecordKind;
 import io.cleave.core.node.recovery.Replay;
 import io.cleave.core.ring.HashRanges;
 import io.cleave.core.table.FormatLevel;
+import io.cleave.core.table.PackTiers;
 import io.cleave.core.topic.CompactionState;
 import io.cleave.core.topic.StoredBatch;
 import io.cleave.core.topic.Topic;
@@ -134,7 +135,7 @@ class ArchiveExamplesTest {
         ByteWriter block = RECORDS.begin();
         ArchiveRecords.addBatch(block, 4, 1, new byte[] {4});
         ArchiveRecords.addProvenance(block, PROVENANCE);
-        return lone.entries.get((int) lone.write(RecordKind.BLOCK, ArchiveRecords.finish(block))
+        return lone.entries.get((int) lone.write(PackTiers.NONE, RecordKind.BLOCK, ArchiveRecords.finish(block))
                 .join()
                 .entry());
     }

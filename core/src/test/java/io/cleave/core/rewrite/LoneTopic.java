@@ -174,7 +174,7 @@ final class LoneTopic implements RewriteSite, WholeEntries {
     }
 
     @Override
-    public CompletableFuture<RecordPosition> write(RecordKind kind, byte[] body) {
+    public CompletableFuture<RecordPosition> write(int tier, RecordKind kind, byte[] body) {
         log.begin(kind).raw(body, 0, body.length);
         RecordPosition position = log.end();
         log.flushEntry();

@@ -6,6 +6,7 @@ import io.cleave.core.log.ExpiryWish;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.LogCut;
+import io.cleave.core.table.PackTiers;
 import io.cleave.core.table.Table;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -83,7 +84,7 @@ final class FakeExpiry {
         newestBackup = new BackupMark(table.version(), world.now() / World.MS);
         pinned.clear();
         writtenAt.keySet().stream()
-                .filter(logId -> table.mayReplay(Incarnation.ofLog(logId)))
+                .filter(logId -> PackTiers.of(logId) == PackTiers.NONE && table.mayReplay(Incarnation.ofLog(logId)))
                 .forEach(logId -> pinned.put(logId, replayFrom.applyAsLong(logId)));
     }
 
@@ -146,8 +147,9 @@ final class FakeExpiry {
         List<Long> removed = new ArrayList<>();
         writtenAt.forEach((logId, times) -> {
             boolean mayBeReplayed = table.mayReplay(Incarnation.ofLog(logId));
-            long needed = (mayBeReplayed ? replayFrom : durable).applyAsLong(logId);
-            long oldBefore = world.now() - table.logRetention().ageMs() * World.MS - lagOf(logId);
+            long needed =
+                    (mayBeReplayed && PackTiers.of(logId) == PackTiers.NONE ? replayFrom : durable).applyAsLong(logId);
+            long oldBefore = world.now() - table.reclaimAgeMsOf(logId) * World.MS - lagOf(logId);
             long old = firstKept(logId);
             while (old < needed && times.get((int) old) <= oldBefore) {
                 old++;

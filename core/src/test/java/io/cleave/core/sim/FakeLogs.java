@@ -9,6 +9,7 @@ import io.cleave.core.log.ExpiryWish;
 import io.cleave.core.log.KnownStarts;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.Logs;
+import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.log.Remains;
 import io.cleave.core.log.SoundEntries;
@@ -18,6 +19,7 @@ import io.cleave.core.node.state.Transfer;
 import io.cleave.core.ring.HashRanges;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.LogCut;
+import io.cleave.core.table.PackTiers;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.AppendRecord;
 import io.cleave.core.topic.StoredBatch;
@@ -275,12 +277,14 @@ final class FakeLogs implements LogLayer {
                 return remotely(
                         host,
                         life,
-                        () -> new SoundEntries(Math.max(expiry.firstKept(logId), losses.endIn(logId)), Long.MAX_VALUE));
+                        () -> new SoundEntries(
+                                Math.max(expiry.firstKept(logId), losses.endIn(logId)), endOfPacks(logId)));
             }
 
             @Override
             public CompletableFuture<Map<Long, Long>> durableEnds() {
-                searches |= !losses.isEmpty();
+                searches |= !losses.isEmpty()
+                        || logs.keySet().stream().anyMatch(logId -> endOfPacks(logId) < Long.MAX_VALUE);
                 return remotely(host, life, FakeLogs.this::durableEnds);
             }
 
@@ -327,6 +331,10 @@ final class FakeLogs implements LogLayer {
 
             @Override
             public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
+                if (entry >= endOfPacks(logId)) {
+                    return remotely(host, life, () -> entry)
+                            .thenCompose(gone -> CompletableFuture.failedFuture(new LostEntryException(logId, gone)));
+                }
                 byte[] record = record(logId, entry, position);
                 recordsRead++;
                 if (unreadable.contains(logId)) {
@@ -394,12 +402,16 @@ final class FakeLogs implements LogLayer {
 
             @Override
             public CompletableFuture<byte[]> readEntry(long logId, long entry) {
-                return unlessBelow(starts, logId, entry, durableEntry(logId, entry));
+                return entry >= endOfPacks(logId)
+                        ? CompletableFuture.failedFuture(new LostEntryException(logId, entry))
+                        : unlessBelow(starts, logId, entry, durableEntry(logId, entry));
             }
 
             @Override
             public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
-                return unlessBelow(starts, logId, entry, record(logId, entry, position));
+                return entry >= endOfPacks(logId)
+                        ? CompletableFuture.failedFuture(new LostEntryException(logId, entry))
+                        : unlessBelow(starts, logId, entry, record(logId, entry, position));
             }
         };
     }
@@ -413,6 +425,11 @@ final class FakeLogs implements LogLayer {
         return entry < starts.applyAsLong(logId)
                 ? CompletableFuture.failedFuture(new Expired(logId, entry))
                 : CompletableFuture.completedFuture(bytes);
+    }
+
+    /** Only a restore closes a log of packs. It may then end before an entry to which its writer's own log leads. */
+    private long endOfPacks(long logId) {
+        return PackTiers.of(logId) != PackTiers.NONE && log(logId).closed ? log(logId).durable : Long.MAX_VALUE;
     }
 
     FakeLog log(long logId) {

@@ -66,7 +66,12 @@ class FamilySimulationTest {
         Run(World world, boolean deletesMembers) {
             this.deletesMembers = deletesMembers;
             this.world = world;
-            cluster = new Cluster(world, ClusterShape.draw(world).foundedAt(FormatLevel.newest()));
+            cluster = new Cluster(
+                    world,
+                    (deletesMembers && world.chance(0.5)
+                                    ? KeptSimulationTest.drawWithPacks(world)
+                                    : ClusterShape.draw(world))
+                            .foundedAt(FormatLevel.newest()));
             awaitRest();
             recordsExpire = deletesMembers || world.chance(0.4);
             cluster.fakeLogs()

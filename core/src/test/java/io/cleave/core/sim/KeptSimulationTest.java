@@ -24,13 +24,21 @@ class KeptSimulationTest {
 
     @Test
     void everyKeptRecordOutlivesItsLogAndNoDeletedKeyReturns() throws IOException {
-        Seeds.runAll(300, "mvn -pl core test -Dtest=KeptSimulationTest", KeptSimulationTest::run);
+        Seeds.runAll(300, "mvn -pl core test -Dtest=KeptSimulationTest", (seed, trace) -> run(seed, trace, false));
     }
 
-    private static void run(long seed, @Nullable Consumer<String> trace) {
+    @Test
+    void theSameHoldsWithPacks() throws IOException {
+        Seeds.runAll(
+                100, "mvn -pl core test -Dtest=KeptSimulationTest#*Packs", (seed, trace) -> run(seed, trace, true));
+    }
+
+    private static void run(long seed, @Nullable Consumer<String> trace, boolean packs) {
         World world = new World(seed, trace);
         ClusterShape shape = ClusterShape.draw(world);
-        Cluster cluster = new Cluster(world, shape.withLimits(shape.limits().withRewrites(tinyLimits(world))));
+        Cluster cluster = new Cluster(
+                world,
+                shape.withLimits(shape.limits().withRewrites(tinyLimits(world).withPacks(packs))));
         world.trace(cluster.shape::toString);
         cluster.await("the ring is dealt out", cluster::isAtRest, Cluster.RECOVERY_BOUND);
         FakeExpiry expiry = cluster.fakeLogs().expiry;
@@ -79,6 +87,12 @@ class KeptSimulationTest {
                 cluster);
         cluster.restartEverything();
         awaitReads(cluster, topics);
+    }
+
+    static ClusterShape drawWithPacks(World world) {
+        ClusterShape shape = ClusterShape.draw(world);
+        return shape.withLimits(
+                shape.limits().withRewrites(shape.limits().rewrites().withPacks(true)));
     }
 
     static RewriteLimits tinyLimits(World world) {

@@ -67,6 +67,19 @@ class LossSimulationTest {
                 (seed, trace) -> new Story(new World(seed, trace)).withStorms().mixProcedures());
     }
 
+    @Test
+    void restoresLossesAndFaultsTakeNoneFromPacks() throws IOException {
+        Seeds.runAll(20, "mvn -pl core test -Dtest=LossSimulationTest#*Packs", (seed, trace) -> {
+            World world = new World(seed, trace);
+            Story story = new Story(world, KeptSimulationTest.drawWithPacks(world));
+            if (seed % 2 == 0) {
+                story.play();
+            } else {
+                story.withStorms().mixProcedures();
+            }
+        });
+    }
+
     private static final class Story {
         private final World world;
         private final Cluster cluster;
@@ -83,7 +96,10 @@ class LossSimulationTest {
         Story(World world, ClusterShape shape) {
             this.world = world;
             cluster = new Cluster(
-                    world, shape.withLimits(shape.limits().withRewrites(KeptSimulationTest.tinyLimits(world))));
+                    world,
+                    shape.withLimits(shape.limits()
+                            .withRewrites(KeptSimulationTest.tinyLimits(world)
+                                    .withPacks(shape.limits().rewrites().packs()))));
             logs = cluster.fakeLogs();
         }
 

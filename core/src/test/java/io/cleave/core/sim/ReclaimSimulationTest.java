@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -26,7 +27,7 @@ class ReclaimSimulationTest {
         Seeds.runAll(
                 200,
                 "mvn -pl core test -Dtest=ReclaimSimulationTest",
-                (seed, trace) -> run(seed, trace, cluster -> {}));
+                (seed, trace) -> run(seed, trace, ClusterShape::draw, cluster -> {}));
     }
 
     @Test
@@ -34,7 +35,11 @@ class ReclaimSimulationTest {
         Seeds.runAll(
                 150,
                 "mvn -pl core test -Dtest=ReclaimSimulationTest",
-                (seed, trace) -> run(seed, trace, ReclaimSimulationTest::changeTheFamily));
+                (seed, trace) -> run(
+                        seed,
+                        trace,
+                        seed % 2 == 0 ? ClusterShape::draw : KeptSimulationTest::drawWithPacks,
+                        ReclaimSimulationTest::changeTheFamily));
     }
 
     @Test
@@ -57,9 +62,13 @@ class ReclaimSimulationTest {
         assertThat(cluster.store.table().rounds().gated()).isFalse();
     }
 
-    private static void run(long seed, @Nullable Consumer<String> trace, Consumer<Cluster> furtherChange) {
+    private static void run(
+            long seed,
+            @Nullable Consumer<String> trace,
+            Function<World, ClusterShape> shapes,
+            Consumer<Cluster> furtherChange) {
         World world = new World(seed, trace);
-        Cluster cluster = new Cluster(world, ClusterShape.draw(world));
+        Cluster cluster = new Cluster(world, shapes.apply(world));
         cluster.await("the ring is dealt out", cluster::isAtRest, Cluster.RECOVERY_BOUND);
         cluster.fakeLogs().expiry.start(cluster, Duration.ofMillis(world.between(2000, 12_000)));
         List<String> names = IntStream.range(0, 4)

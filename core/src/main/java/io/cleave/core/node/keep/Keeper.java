@@ -69,7 +69,8 @@ public final class Keeper {
             NodeSettings settings,
             TopicStore store,
             TopicTrimmer trimmer,
-            Consumer<Topic> onPatrol) {
+            Consumer<Topic> onPatrol,
+            Runnable whenFenced) {
         this.onPatrol = onPatrol;
         this.state = state;
         this.environment = environment;
@@ -78,7 +79,7 @@ public final class Keeper {
         this.trimmer = trimmer;
         keeping = store.keeping;
         failures = new FailedRewrites(state, environment.events());
-        rewrites = new Rewrites(state, environment, store, settings.rewrites());
+        rewrites = new Rewrites(state, environment, store, settings.rewrites(), whenFenced);
         losses = new LossChecks(state, rewrites, this::isKept);
         sizes = new SizeChecks(state, environment, trimmer, rewrites.lane);
         sweep = new RoundSweep(state, environment, keeping, rewrites, settings.chunkTopics());
@@ -139,6 +140,15 @@ public final class Keeper {
 
     /** Returns when to be called again. Heartbeats wake the node often enough for the patrol. */
     public long step(long now, BooleanSupplier isStalled) {
+        long wakeAt = stepRewrites(now, isStalled);
+        return Math.min(wakeAt, rewrites.packs.step(now));
+    }
+
+    public void abandon() {
+        rewrites.packs.abandon();
+    }
+
+    private long stepRewrites(long now, BooleanSupplier isStalled) {
         long earned = (now - patrolledAtNanos) / PATROL_NANOS_PER_TOPIC;
         if (earned >= FEWEST_PER_PATROL) {
             patrolledAtNanos = now;

@@ -21,6 +21,7 @@ final class RewriteOutbox {
     private final OwnerState state;
     private final Executor mailbox;
     private final Executor worker;
+    private final PackLogs packs;
     private final int bytesPerEntry;
     private final Queue<Addition> waiting = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean waking = new AtomicBoolean();
@@ -28,7 +29,8 @@ final class RewriteOutbox {
     private long bytesInEntry;
     private long bytesOnFullDisks;
 
-    RewriteOutbox(OwnerState state, Executor mailbox, Executor worker, int bytesPerEntry) {
+    RewriteOutbox(OwnerState state, Executor mailbox, Executor worker, PackLogs packs, int bytesPerEntry) {
+        this.packs = packs;
         this.state = state;
         this.mailbox = mailbox;
         this.worker = worker;
@@ -66,7 +68,7 @@ final class RewriteOutbox {
 
     /** The node is woken for the rest when the open entry has been written. */
     void step() {
-        while (!waiting.isEmpty() && !state.log.isFull()) {
+        while (!waiting.isEmpty() && !state.log.isFull() && !packs.isBehind()) {
             bytesInEntry = entry == state.log.entriesCut() ? bytesInEntry : 0;
             entry = state.log.entriesCut();
             if (bytesInEntry >= bytesPerEntry) {

@@ -10,11 +10,15 @@ import io.cleave.core.log.SoundEntries;
 import io.cleave.core.node.serve.TopicStore;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.OwnerState;
+import io.cleave.core.rewrite.PackRules;
 import io.cleave.core.rewrite.Rewrite;
 import io.cleave.core.rewrite.RewriteLimits;
 import io.cleave.core.rewrite.RewritePlan;
 import io.cleave.core.rewrite.RewriteSite;
 import io.cleave.core.table.FormatLevel;
+import io.cleave.core.table.PackTiers;
+import io.cleave.core.table.Retention;
+import io.cleave.core.table.Table;
 import io.cleave.core.topic.AgesInLogs;
 import io.cleave.core.topic.BatchFormat;
 import io.cleave.core.topic.CompactionState;
@@ -24,11 +28,13 @@ import io.cleave.core.topic.TopicRetention;
 import io.cleave.core.topic.settings.RecordAges;
 import io.cleave.core.topic.settings.TopicSettings;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -45,6 +51,7 @@ final class Rewrites {
 
     final RewriteLane lane;
     final RewriteOutbox outbox;
+    final PackLogs packs;
 
     private final OwnerState state;
     private final NodeEnvironment environment;
@@ -64,13 +71,19 @@ final class Rewrites {
 
     private long heapBytes;
 
-    Rewrites(OwnerState state, NodeEnvironment environment, TopicStore store, RewriteLimits limits) {
+    Rewrites(
+            OwnerState state,
+            NodeEnvironment environment,
+            TopicStore store,
+            RewriteLimits limits,
+            Runnable whenFenced) {
         this.state = state;
         this.environment = environment;
         this.store = store;
         this.limits = limits;
         lane = new RewriteLane(environment.background());
-        outbox = new RewriteOutbox(state, environment.mailbox(), lane, limits.bytesPerEntry());
+        packs = new PackLogs(state, environment, whenFenced);
+        outbox = new RewriteOutbox(state, environment.mailbox(), lane, packs, limits.bytesPerEntry());
     }
 
     void roundBegins() {
@@ -129,6 +142,25 @@ final class Rewrites {
         });
     }
 
+    /**
+     * A search after a loss must find a thinned topic's blocks in the order in which they were written, which takes one log. And an
+     * operator's time for reclaiming leaves packs no longer than the logs.
+     */
+    private PackRules rulesFor(Topic topic) {
+        Table table = state.table();
+        Archive archive = topic.archive();
+        boolean mayPack = limits.packs()
+                && state.log.formatLevel() >= FormatLevel.SEVENTH
+                && !state.log.isOutOfSpace()
+                && table.retention().reclaimAfterMs() == Retention.AUTOMATIC
+                && !topic.settings().compacts()
+                && (archive == null || archive.cleaned().thinnedTo() == 0);
+        return mayPack
+                ? new PackRules(
+                        table.logRetention().ageMs(), store.keeping.retentionMsOf(topic), TopicRetention.agesOf(topic))
+                : PackRules.OFF;
+    }
+
     private final class Site implements RewriteSite {
         private static final int LOSSES_LOGGED = 20;
 
@@ -141,6 +173,10 @@ final class Rewrites {
         private final long clusterRetentionMs = state.table().retention().ageMs();
         private final boolean allowsGaps = state.log.formatLevel() >= FormatLevel.SIXTH;
         private final long startAtFirst;
+        private final PackRules packing;
+
+        /** Only for the node's thread. */
+        private final Set<Integer> tiersUsed = new TreeSet<>();
 
         /** The first offset of each run of lost records, and the one after its last. */
         private final NavigableMap<Long, Long> losses = new TreeMap<>();
@@ -154,6 +190,7 @@ final class Rewrites {
             this.compacts = compacts;
             settings = topic.settings();
             startAtFirst = topic.start();
+            packing = rulesFor(topic);
             archive = topic.archive();
         }
 
@@ -221,12 +258,22 @@ final class Rewrites {
         }
 
         @Override
-        public CompletableFuture<RecordPosition> write(RecordKind kind, byte[] body) {
+        public PackRules packing() {
+            return packing;
+        }
+
+        @Override
+        public CompletableFuture<RecordPosition> write(int tier, RecordKind kind, byte[] body) {
             return outbox.add(() -> {
-                if (!isCurrent()) {
+                // On full disks only the node's own log is held to the round's allowance.
+                if (!isCurrent() || (tier != PackTiers.NONE && state.log.isOutOfSpace())) {
                     return null;
                 }
                 bytesWritten += body.length;
+                if (tier != PackTiers.NONE) {
+                    tiersUsed.add(tier);
+                    return packs.add(tier, kind, body);
+                }
                 state.log.begin(kind).raw(body, 0, body.length);
                 return state.log.end();
             });
@@ -234,6 +281,17 @@ final class Rewrites {
 
         @Override
         public CompletableFuture<Void> publish(Archive rewritten, long start) {
+            if (!limits.packs()) {
+                return putInPlace(rewritten, start);
+            }
+            CompletableFuture<Void> durable = new CompletableFuture<>();
+            environment
+                    .mailbox()
+                    .execute(() -> packs.afterDurable(List.copyOf(tiersUsed).iterator(), () -> durable.complete(null)));
+            return durable.thenCompose(all -> putInPlace(rewritten, start));
+        }
+
+        private CompletableFuture<Void> putInPlace(Archive rewritten, long start) {
             return outbox.<Archive>add(() -> {
                         if (!isCurrent()) {
                             return null;

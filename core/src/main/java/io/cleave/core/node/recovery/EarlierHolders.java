@@ -6,6 +6,7 @@ import io.cleave.core.log.Logs;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.node.state.Transfer;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.table.PackTiers;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -41,7 +42,11 @@ final class EarlierHolders {
 
     CompletableFuture<ItemMap> find() {
         return logs.durableEnds()
-                .thenCompose(ends -> inTurn(ends.entrySet(), log -> learnTransfers(log.getKey(), log.getValue())))
+                .thenCompose(ends -> inTurn(
+                        ends.entrySet().stream()
+                                .filter(log -> PackTiers.of(log.getKey()) == PackTiers.NONE)
+                                .toList(),
+                        log -> learnTransfers(log.getKey(), log.getValue())))
                 .thenCompose(learned -> inTurn(holders, this::collect))
                 .thenApply(collected -> found);
     }

@@ -11,6 +11,7 @@ import io.cleave.core.log.RecordPosition;
 import io.cleave.core.log.Remains;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.PackTiers;
 import io.cleave.core.topic.AppendRecord;
 import io.cleave.core.topic.RemainsCollector;
 import io.cleave.core.topic.Topic;
@@ -46,6 +47,8 @@ final class SearchPass {
         Iterator<Map.Entry<Long, Long>> left = ends.entrySet().stream()
                 .sorted(Comparator.comparingLong((Map.Entry<Long, Long> log) ->
                                 Incarnation.ofLog(log.getKey()).joinedAt())
+                        // No pack has a block that is newer than one of a pass of compaction.
+                        .thenComparing(log -> PackTiers.of(log.getKey()) == PackTiers.NONE)
                         .thenComparingLong(Map.Entry::getKey))
                 .iterator();
         return Futures.repeatWhile(
@@ -61,7 +64,9 @@ final class SearchPass {
     }
 
     private CompletableFuture<Void> search(long logId, long end) {
-        return mayHaveHeldAny(logId, end)
+        return (PackTiers.of(logId) == PackTiers.NONE
+                        ? mayHaveHeldAny(logId, end)
+                        : CompletableFuture.completedFuture(true))
                 .thenCompose(may -> may ? logs.firstKept(logId) : CompletableFuture.completedFuture(end))
                 .thenCompose(first -> {
                     long[] next = {first};

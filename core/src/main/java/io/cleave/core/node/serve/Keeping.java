@@ -40,6 +40,10 @@ public final class Keeping {
         return topic.settings().outlive(reclaimAgeMs(), defaultRetentionMsOf(topic)) || stalledFeeds.include(topic);
     }
 
+    public long retentionMsOf(Topic topic) {
+        return topic.settings().retentionMs(defaultRetentionMsOf(topic));
+    }
+
     /** Whether some topics without settings or an archive may need looking after. */
     public boolean concernsPlainTopics() {
         return mustKeep(TopicSettings.NONE) || MemberRules.of(state.table()).needUpkeep(reclaimAgeMs());

@@ -5,6 +5,7 @@ import io.cleave.core.bytes.ByteWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /**
  * How old a topic's records are at least, for a topic with a retention of its own.
@@ -96,7 +97,21 @@ public final class RecordAges {
 
     /** Whether everything before the offset is known to have that age. */
     public boolean haveAllReached(long offset, long ageMs) {
-        return marks.stream().anyMatch(mark -> mark.offset() >= offset && mark.ageMs() >= ageMs);
+        return ageBefore(offset, marks) >= ageMs;
+    }
+
+    /** By offset, how old everything before it is known to be. Any thread may use the result. */
+    public LongUnaryOperator asTheyStand() {
+        List<Mark> copy = List.copyOf(marks);
+        return offset -> ageBefore(offset, copy);
+    }
+
+    private static long ageBefore(long offset, List<Mark> marks) {
+        return marks.stream()
+                .filter(mark -> mark.offset() >= offset)
+                .mapToLong(Mark::ageMs)
+                .max()
+                .orElse(0);
     }
 
     /** A change of owner puts the counts out of step with the marks, so the last step is cut short. */
