@@ -72,14 +72,8 @@ final class DirectoryMapper {
             proto.getAskUptimeBuilder().setAskerLog(question.askerLog());
         } else if (directory instanceof Directory.Uptime uptime) {
             proto.getUptimeBuilder().setAskerLog(uptime.askerLog()).setNanos(uptime.nanos());
-        } else if (directory instanceof Directory.Told told) {
-            proto.setTold(NoticeMapper.toProto(told));
-        } else if (directory instanceof Directory.Guests guests) {
-            proto.setTold(NoticeMapper.toProto(guests));
         } else if (directory instanceof Directory.LogNote sent) {
             proto.setLogNote(NoticeMapper.toProto(sent.note()));
-        } else if (directory instanceof Directory.Heard heard) {
-            proto.setHeard(NoticeMapper.toProto(heard));
         } else if (directory instanceof Directory.PassedHeartbeat passed) {
             proto.getPassedHeartbeatBuilder()
                     .setId(passed.id())
@@ -93,6 +87,10 @@ final class DirectoryMapper {
                     .setMember(passed.member());
         } else if (directory instanceof Directory.WillYouRoute question) {
             proto.setWillYouRoute(RoutingMapper.toProto(question));
+        } else if (directory instanceof Directory.AskKafkaPort question) {
+            proto.getAskKafkaPortBuilder().setId(question.id());
+        } else if (directory instanceof Directory.KafkaPort answer) {
+            proto.getKafkaPortBuilder().setId(answer.id()).setPort(answer.port());
         } else if (directory instanceof Directory.AskRefusals question) {
             proto.setAskRefusals(RoutingMapper.toProto(question));
         } else if (directory instanceof Directory.Refusals answer) {
@@ -161,9 +159,7 @@ final class DirectoryMapper {
             case UPTIME ->
                 new Directory.Uptime(
                         proto.getUptime().getAskerLog(), proto.getUptime().getNanos());
-            case TOLD -> NoticeMapper.fromProto(proto.getTold());
             case LOG_NOTE -> new Directory.LogNote(NoticeMapper.fromProto(proto.getLogNote()));
-            case HEARD -> NoticeMapper.fromProto(proto.getHeard());
             case PASSED_HEARTBEAT ->
                 new Directory.PassedHeartbeat(
                         proto.getPassedHeartbeat().getId(),
@@ -171,6 +167,11 @@ final class DirectoryMapper {
                         proto.getPassedHeartbeat().getMember(),
                         proto.getPassedHeartbeat().getGeneration());
             case WILL_YOU_ROUTE -> RoutingMapper.fromProto(proto.getWillYouRoute());
+            case ASK_KAFKA_PORT ->
+                new Directory.AskKafkaPort(proto.getAskKafkaPort().getId());
+            case KAFKA_PORT ->
+                new Directory.KafkaPort(
+                        proto.getKafkaPort().getId(), proto.getKafkaPort().getPort());
             case ASK_REFUSALS -> RoutingMapper.fromProto(proto.getAskRefusals());
             case REFUSALS -> RoutingMapper.fromProto(proto.getRefusals());
             case ROUTING_ANSWER ->
@@ -190,7 +191,7 @@ final class DirectoryMapper {
                 new Directory.HeartbeatAnswer(
                         proto.getHeartbeatAnswer().getId(),
                         proto.getHeartbeatAnswer().getKafkaError());
-            case KIND_NOT_SET -> throw new UnknownCaseException("directory message");
+            case TOLD, HEARD, KIND_NOT_SET -> throw new UnknownCaseException("directory message");
         };
     }
 

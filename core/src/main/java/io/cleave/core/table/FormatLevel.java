@@ -26,6 +26,7 @@ public final class FormatLevel {
     /** The features that {@code formats.md} marks with 6. Commit af9bb1b has the levels below it. */
     public static final int SIXTH = 6;
 
+    /** The features that {@code formats.md} marks with 7. Commit dd0c27e has the levels below it. */
     public static final int SEVENTH = 7;
 
     private FormatLevel() {}
