@@ -44,4 +44,4 @@ holds after the member's whole time of emptiness then goes with the carrier.
 
 ## What is left
 
-Every counted topic writes its metadata once in ten minutes. By calculation, a million members then log about 250 KB a second. Packs can carry the ages instead.
+Every counted topic writes its metadata once in ten minutes. By calculation, a million members then log about 250 KB a second. [Packs](packing.md) can carry the ages instead.

@@ -359,22 +359,7 @@ final class FakeLogs implements LogLayer {
 
     @Override
     public LogReader instant() {
-        return new LogReader() {
-            @Override
-            public CompletableFuture<Long> firstKept(long logId) {
-                return CompletableFuture.completedFuture(0L);
-            }
-
-            @Override
-            public CompletableFuture<byte[]> readEntry(long logId, long entry) {
-                return CompletableFuture.completedFuture(durableEntry(logId, entry));
-            }
-
-            @Override
-            public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
-                return CompletableFuture.completedFuture(record(logId, entry, position));
-            }
-        };
+        return readerFrom(logId -> 0);
     }
 
     /** As {@link #instant}, but without what has expired by now. */
@@ -394,41 +379,17 @@ final class FakeLogs implements LogLayer {
     }
 
     LogReader readerFrom(LongUnaryOperator starts) {
-        return new LogReader() {
-            @Override
-            public CompletableFuture<Long> firstKept(long logId) {
-                return CompletableFuture.completedFuture(starts.applyAsLong(logId));
-            }
-
-            @Override
-            public CompletableFuture<byte[]> readEntry(long logId, long entry) {
-                return entry >= endOfPacks(logId)
-                        ? CompletableFuture.failedFuture(new LostEntryException(logId, entry))
-                        : unlessBelow(starts, logId, entry, durableEntry(logId, entry));
-            }
-
-            @Override
-            public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
-                return entry >= endOfPacks(logId)
-                        ? CompletableFuture.failedFuture(new LostEntryException(logId, entry))
-                        : unlessBelow(starts, logId, entry, record(logId, entry, position));
-            }
-        };
+        return new InstantReads(this, starts);
     }
 
     private CompletableFuture<byte[]> unlessExpired(long logId, long entry, byte[] bytes) {
-        return unlessBelow(expiry::firstKept, logId, entry, bytes);
-    }
-
-    private static CompletableFuture<byte[]> unlessBelow(
-            LongUnaryOperator starts, long logId, long entry, byte[] bytes) {
-        return entry < starts.applyAsLong(logId)
+        return entry < expiry.firstKept(logId)
                 ? CompletableFuture.failedFuture(new Expired(logId, entry))
                 : CompletableFuture.completedFuture(bytes);
     }
 
     /** Only a restore closes a log of packs. It may then end before an entry to which its writer's own log leads. */
-    private long endOfPacks(long logId) {
+    long endOfPacks(long logId) {
         return PackTiers.of(logId) != PackTiers.NONE && log(logId).closed ? log(logId).durable : Long.MAX_VALUE;
     }
 
@@ -436,7 +397,7 @@ final class FakeLogs implements LogLayer {
         return logs.computeIfAbsent(logId, id -> new FakeLog());
     }
 
-    private byte[] durableEntry(long logId, long entry) {
+    byte[] durableEntry(long logId, long entry) {
         FakeLog log = log(logId);
         world.require(
                 entry >= 0 && entry < (log.cutShort ? log.entries.size() : log.durable),
@@ -472,7 +433,7 @@ final class FakeLogs implements LogLayer {
         return EntryHeader.read(new ByteReader(durableEntry(logId, entry))).replayFrom();
     }
 
-    private byte[] record(long logId, long entry, int position) {
+    byte[] record(long logId, long entry, int position) {
         byte[] bytes = durableEntry(logId, entry);
         int start = position + Integer.BYTES;
         return Arrays.copyOfRange(bytes, start, start + ByteBuffer.wrap(bytes).getInt(position));
