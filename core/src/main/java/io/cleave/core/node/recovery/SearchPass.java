@@ -9,6 +9,7 @@ import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.log.RecordPosition;
 import io.cleave.core.log.Remains;
+import io.cleave.core.node.state.Continuation;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.PackTiers;
@@ -126,6 +127,15 @@ final class SearchPass {
             case STAGED -> {
                 record.varint();
                 collectCopies(record, true);
+            }
+            case CONTINUE -> {
+                Continuation continuation = Continuation.read(record);
+                collectors.forEach((hash, collector) -> {
+                    if (continuation.entry() == position.entry()
+                            && continuation.range().contains(hash)) {
+                        collector.continued();
+                    }
+                });
             }
             default -> {}
         }
