@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,7 +21,6 @@ class WorkloadsIT {
     }
 
     @Test
-    @EnabledIfSystemProperty(named = "cleave.transactions", matches = "true")
     void abortsNoTransaction() throws Exception {
         CiWorkloads.assertKeepsEveryPromise("transactions", folder);
     }

@@ -1,13 +1,10 @@
 package io.cleave.lab.interop;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
 import io.cleave.lab.Needs;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.server.admin.api.SplitOrder;
 import io.cleave.server.config.Setting;
-import io.cleave.server.kafka.wire.Api;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -19,7 +16,7 @@ class BankIT {
     @Test
     void everyBalanceIsRightAfterASplitAndKills(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)
             throws Exception {
-        assumeTrue(Api.HAS_TRANSACTIONS);
+
         Needs.interop();
         ClusterSpec spec = ClusterSpec.ofAllRoles().withPartitions(3).with(Setting.RETENTION, "4s");
         try (LocalCluster cluster = LocalCluster.start(folder, spec);

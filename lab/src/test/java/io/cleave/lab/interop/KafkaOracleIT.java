@@ -1,6 +1,5 @@
 package io.cleave.lab.interop;
 
-import io.cleave.server.kafka.wire.Api;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,10 +22,8 @@ class KafkaOracleIT {
                 new CompactionScript()));
         scripts.addAll(List.of(ToolScript.values()));
 
-        if (Api.HAS_TRANSACTIONS) {
-            scripts.addAll(List.of(TransactionScript.values()));
-            scripts.add(new LateTransactionScript());
-        }
+        scripts.addAll(List.of(TransactionScript.values()));
+        scripts.add(new LateTransactionScript());
         Oracle.compare(folder, scripts);
     }
 }

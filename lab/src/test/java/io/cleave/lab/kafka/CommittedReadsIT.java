@@ -2,13 +2,11 @@ package io.cleave.lab.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cleave.client.CleaveClient;
 import io.cleave.client.Tail;
 import io.cleave.client.TopicRecord;
 import io.cleave.lab.command.Invocation;
-import io.cleave.server.kafka.wire.Api;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -47,16 +45,15 @@ class CommittedReadsIT {
 
     @BeforeAll
     static void start() {
-        assumeTrue(Api.HAS_TRANSACTIONS);
+
         stock = Stock.start(folder);
         gateway = stock.cluster().startGateway().address().toString();
     }
 
     @AfterAll
     static void stop() {
-        if (Api.HAS_TRANSACTIONS) {
-            stock.close();
-        }
+
+        stock.close();
     }
 
     @ParameterizedTest

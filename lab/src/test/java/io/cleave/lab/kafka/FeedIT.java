@@ -37,7 +37,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -206,7 +205,6 @@ class FeedIT {
     }
 
     @Test
-    @EnabledIfSystemProperty(named = "cleave.transactions", matches = "true")
     void onlyCommittedRecordsAreCopiedAndNoneOvertakesAnOpenTransaction() throws Exception {
         cleave(0, "family", "add", "atomic.", "--feed", "1");
         try (var plain = stock.producer(Map.of());

@@ -251,12 +251,12 @@ class StockJavaIT {
     }
 
     @Test
-    void theNewerGroupProtocolAndTransactionsFailInsteadOfHanging() {
+    void theNewerGroupProtocolAndTooLongATransactionFailInsteadOfHanging() {
         try (var consumer = stock.consumer(Map.of("group.id", "g", "group.protocol", "consumer"));
-                var producer = stock.producer(Map.of("transactional.id", "t"))) {
+                var producer = stock.producer(Map.of("transactional.id", "t", "transaction.timeout.ms", 3_600_001))) {
             consumer.subscribe(List.of("grouped"));
             assertThatThrownBy(() -> consumer.poll(Stock.TIMEOUT)).isInstanceOf(UnsupportedVersionException.class);
-            assertThatThrownBy(producer::initTransactions).hasStackTraceContaining("no transactions");
+            assertThatThrownBy(producer::initTransactions).hasStackTraceContaining("transaction timeout is larger");
         }
     }
 

@@ -284,14 +284,15 @@ class TopicAdminIT {
     }
 
     @Test
-    void transactionsAndTheNewerGroupProtocolFailThroughAGatewayToo() {
+    void tooLongATransactionAndTheNewerGroupProtocolFailThroughAGatewayToo() {
         String servers = servers(Via.GATEWAY);
         try (var consumer = stock.consumer(
                         Map.of("bootstrap.servers", servers, "group.id", "g", "group.protocol", "consumer"));
-                var producer = stock.producer(Map.of("bootstrap.servers", servers, "transactional.id", "t"))) {
+                var producer = stock.producer(Map.of(
+                        "bootstrap.servers", servers, "transactional.id", "t", "transaction.timeout.ms", 3_600_001))) {
             consumer.subscribe(List.of("grouped"));
             assertThatThrownBy(() -> consumer.poll(Stock.TIMEOUT)).isInstanceOf(UnsupportedVersionException.class);
-            assertThatThrownBy(producer::initTransactions).hasStackTraceContaining("no transactions");
+            assertThatThrownBy(producer::initTransactions).hasStackTraceContaining("transaction timeout is larger");
         }
     }
 

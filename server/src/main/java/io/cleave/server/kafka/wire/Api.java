@@ -95,9 +95,9 @@ public enum Api {
     /**
      * Lets Kafka's clients use transactions. It is off because a hot split misses two of its limits beside them, and held-up
      * requests can fail librdkafka's. Remove it once they pass the acceptance that journal/transactions.md lists. To try them
-     * before then, give every node and gateway -Dcleave.transactions=true.
+     * before then, give every node and gateway -Dcleave.transactions=true. The tests with real processes set the variable.
      */
-    public static final boolean HAS_TRANSACTIONS = Boolean.getBoolean("cleave.transactions");
+    public static final boolean HAS_TRANSACTIONS = Boolean.getBoolean("cleave.transactions") || Boolean.parseBoolean(System.getenv("CLEAVE_TRANSACTIONS"));
 
     /** Who serves a request. */
     public enum Target {
