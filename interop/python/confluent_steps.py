@@ -7,11 +7,12 @@ flush                      answers with the values that were acknowledged since 
 commit TOPIC OFFSET        answers with the offset once it is confirmed
 commit-later TOPIC OFFSET  doesn't wait
 await-commits              waits until every commit has ended
+transaction CALL           init, begin, commit or abort; answers "ok", "abortable" or "fatal"
 """
 import sys
 from typing import Any
 
-from confluent_kafka import Consumer, Producer, TopicPartition
+from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 
 acknowledged: list[str] = []
 open_commits: set[int] = set()
@@ -26,6 +27,15 @@ def delivered(error: Any, record: Any) -> None:
 
 def commit_ended(error: Any, partitions: list[Any]) -> None:
     open_commits.discard(partitions[0].offset)
+
+
+def transact(producer: Any, call: str) -> str:
+    try:
+        getattr(producer, "init_transactions" if call == "init" else call + "_transaction")()
+    except KafkaException as failure:
+        print(failure, file=sys.stderr)
+        return "abortable" if failure.args[0].txn_requires_abort() else "fatal"
+    return "ok"
 
 
 def carry_out(client: Any, order: str, topic: str = "", value: str = "") -> str:
@@ -44,6 +54,8 @@ def carry_out(client: Any, order: str, topic: str = "", value: str = "") -> str:
     elif order == "await-commits":
         while open_commits:
             client.poll(0.1)
+    elif order == "transaction":
+        return transact(client, topic)
     else:
         raise ValueError(f"unknown order: {order}")
     return ""

@@ -1,17 +1,16 @@
 # librdkafka's transactions can fail although they have time left
 
-Status: open. Transactions are off by default.
+Status: partly fixed.
 
-**Found by** independent testing on f7b1e868, with `lab/episodes.sh transactions 1 108 rings,hold,split-restart,two-zones,hold`. One run without `hold` didn't show it.
+**Found by** independent testing on f7b1e868, with `lab/episodes.sh transactions 1 108 rings,hold,split-restart,two-zones,hold`. Three transactions of librdkafka 2.0.2 failed, and two when the run was repeated on 932a811c.
 
-**How it shows.** Three transactions of librdkafka 2.0.2 failed in that run. No record was lost or repeated, and no outcome was reported wrongly.
+| error | cause | Kafka 4.4 |
+| --- | --- | --- |
+| `OUT_OF_ORDER_SEQUENCE_NUMBER`, with "skipped" or "rewound" sequence numbers | [Fixed](aborted-numbers-tear-the-next-transaction.md). | It fails too, or loses a record. |
+| a fatal `INVALID_TXN_STATE` for an abort | The transaction's only addition was lost or refused, and the abort came over a new connection. The coordinator gets the same bytes as [after an unanswered commit](abort-confirmed-after-commit.md), so it mustn't confirm it. | the same |
+| `_AUTHENTICATION` or `_SSL`, which ask for an abort | A server died during the client's handshake or login. The error is the client's own. | not tried |
 
-| error | what is known |
-| --- | --- |
-| An abort got `INVALID_TXN_STATE`, which is fatal. | It is probably the price of [another fix](abort-confirmed-after-commit.md), since the ring was changing often. |
-| `OUT_OF_ORDER_SEQUENCE_NUMBER`, with "skipped sequence numbers" | The client had just purged a numbered batch, in aborting the transaction before. So it may be the client's own fault. |
-| The same error with "rewound sequence number", which is fatal | It followed a request's timeout and a `NOT_LEADER_OR_FOLLOWER`. The cause is unknown. |
+A move can set the second off, if the application aborts before librdkafka has repeated its first addition at the new coordinator. The former coordinator could prevent that by passing the refused addition on
+with its connection, as it does for changes to a group. That isn't built. Through a gateway the addition follows the move. A `flush` before the abort waits for the addition.
 
-librdkafka also aborts a transaction when a TLS handshake or a login is interrupted. None of these has been tried on Kafka.
-
-**Test.** Only the command above, whose timing differs in each run. The build has no test that is expected to fail for this.
+**Test.** `AbortFault.ITS_ADDITION_IS_LOST` plays the second against Kafka, nodes and a gateway.

@@ -385,6 +385,7 @@ final class DirectoryMapper {
             case NOT_IN_TRANSACTION -> DirectoryProto.Outcome.OUTCOME_NOT_IN_TRANSACTION;
             case WRONG_TRANSACTIONAL_ID -> DirectoryProto.Outcome.OUTCOME_WRONG_TRANSACTIONAL_ID;
             case TOO_MANY_PARTICIPANTS -> DirectoryProto.Outcome.OUTCOME_TOO_MANY_PARTICIPANTS;
+            case SEQUENCE_REUSED -> DirectoryProto.Outcome.OUTCOME_SEQUENCE_REUSED;
             case TAKES_NO_TRANSACTIONS -> DirectoryProto.Outcome.OUTCOME_TAKES_NO_TRANSACTIONS;
             case UNKNOWN -> DirectoryProto.Outcome.OUTCOME_UNKNOWN;
             case NO_SUCH_TOPIC -> DirectoryProto.Outcome.OUTCOME_NO_SUCH_TOPIC;
@@ -418,6 +419,7 @@ final class DirectoryMapper {
             case OUTCOME_NOT_IN_TRANSACTION -> Outcome.NOT_IN_TRANSACTION;
             case OUTCOME_WRONG_TRANSACTIONAL_ID -> Outcome.WRONG_TRANSACTIONAL_ID;
             case OUTCOME_TOO_MANY_PARTICIPANTS -> Outcome.TOO_MANY_PARTICIPANTS;
+            case OUTCOME_SEQUENCE_REUSED -> Outcome.SEQUENCE_REUSED;
             case OUTCOME_TAKES_NO_TRANSACTIONS -> Outcome.TAKES_NO_TRANSACTIONS;
             case OUTCOME_UNKNOWN -> Outcome.UNKNOWN;
             case OUTCOME_NO_SUCH_TOPIC -> Outcome.NO_SUCH_TOPIC;

@@ -13,7 +13,6 @@ public record KnownProducers(Outcome outcome, List<Producer> producers) {
     }
 
     public static KnownProducers of(Topic topic) {
-        TopicTransactions transactions = topic.transactions();
         return new KnownProducers(
                 Outcome.OK,
                 Arrays.stream(topic.producers)
@@ -22,7 +21,7 @@ public record KnownProducers(Outcome outcome, List<Producer> producers) {
                                 each.epoch,
                                 each.lastSequence(),
                                 each.lastWriteSeconds() * 1000,
-                                transactions == null ? -1 : transactions.firstOffsetOf(each.id)))
+                                topic.transactionStartOf(each.id)))
                         .toList());
     }
 }

@@ -56,6 +56,8 @@ public enum Outcome {
     TOO_MANY_PARTICIPANTS,
     /** The topic is a carrier, and the batch is transactional. Nothing was stored. */
     TAKES_NO_TRANSACTIONS,
+    /** A transactional batch has sequence numbers that its producer has used for other batches too. It needs a new epoch. Nothing was stored. */
+    SEQUENCE_REUSED,
     /** The change may have been given up, and would undo a later one. Its client must ask again over a new connection. */
     LATE
 }

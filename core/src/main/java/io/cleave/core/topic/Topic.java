@@ -321,6 +321,12 @@ public final class Topic implements RingItem {
         return transactions == null ? null : transactions.openOf(producer);
     }
 
+    /** The first offset of the producer's open transaction, or -1. */
+    public long transactionStartOf(long producer) {
+        TopicTransactions transactions = transactions();
+        return transactions == null ? -1 : transactions.firstOffsetOf(producer);
+    }
+
     @Nullable
     TopicTransactions transactions() {
         return rare.transactions();

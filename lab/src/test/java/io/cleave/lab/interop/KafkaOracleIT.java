@@ -24,6 +24,7 @@ class KafkaOracleIT {
 
         scripts.addAll(List.of(TransactionScript.values()));
         scripts.add(new LateTransactionScript());
+        scripts.addAll(List.of(AbortFault.values()));
         Oracle.compare(folder, scripts);
     }
 }

@@ -35,6 +35,7 @@ final class KafkaProxy implements AutoCloseable {
         private enum Fate {
             PASS,
             PASS_AND_CUT,
+            DROP,
             CUT
         }
 
@@ -52,6 +53,11 @@ final class KafkaProxy implements AutoCloseable {
 
         void passAndCut() {
             fate.complete(Fate.PASS_AND_CUT);
+        }
+
+        /** For a message that nobody waits for any more. The connection stays. */
+        void drop() {
+            fate.complete(Fate.DROP);
         }
 
         /** The message is lost with its connection. */
@@ -182,6 +188,9 @@ final class KafkaProxy implements AutoCloseable {
                     fate = trap.held().fate.get();
                     break;
                 }
+            }
+            if (fate == Held.Fate.DROP) {
+                return;
             }
             if (fate != Held.Fate.CUT) {
                 to.getOutputStream()

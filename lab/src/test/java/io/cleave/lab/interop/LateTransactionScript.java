@@ -129,9 +129,10 @@ final class LateTransactionScript implements Script {
         }
     }
 
+    /** As a release that isn't sent for a new epoch after each abort. */
     private static void poseAsLibrdkafka(TransactionWire wire) throws IOException {
         var greeting =
-                new ApiVersionsRequestData().setClientSoftwareName("librdkafka").setClientSoftwareVersion("2.0.2");
+                new ApiVersionsRequestData().setClientSoftwareName("librdkafka").setClientSoftwareVersion("1.9.2");
         wire.client().call(greeting, new ApiVersionsResponseData(), 3);
     }
 
@@ -170,7 +171,7 @@ final class LateTransactionScript implements Script {
     }
 
     /** Waits until no transaction holds the reader back. */
-    private static List<String> committedIn(Session session, TopicWire topic) throws IOException {
+    static List<String> committedIn(Session session, TopicWire topic) throws IOException {
         List<String> values = new ArrayList<>();
         TopicPartition partition = Stock.partition(topic.topic());
         long end = topic.end();

@@ -14,7 +14,11 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Stores a transactional batch in its producer's open transaction, or holds it until one is granted. */
-record TransactionalAppends(OwnerState state, RequestHandler handler, TopicStore store, Grants grants) {
+record TransactionalAppends(OwnerState state, RequestHandler handler, TopicStore store, Grants grants, ReusedSequences reused) {
+    TransactionalAppends(OwnerState state, RequestHandler handler, TopicStore store, Grants grants) {
+        this(state, handler, store, grants, new ReusedSequences());
+    }
+
     Appended serve(Append append, @Nullable Topic found, ClientRequest<Append, Appended> request) {
         ProducerTransaction named = Objects.requireNonNull(append.transaction());
         TransactionRef open = found == null ? null : found.openTransactionOf(append.producer());
@@ -56,8 +60,14 @@ record TransactionalAppends(OwnerState state, RequestHandler handler, TopicStore
 
     private Appended storeIn(@Nullable TransactionRef transaction, Append append) {
         Topic found = store.find(append.partition());
-        return found != null && !found.settings().mayBeMember()
-                ? Appended.without(found.settings().isFeed() ? Outcome.IS_FEED : Outcome.TAKES_NO_TRANSACTIONS)
+        if (found == null) {
+            return handler.storeIn(transaction, append, null);
+        }
+        if (!found.settings().mayBeMember()) {
+            return Appended.without(found.settings().isFeed() ? Outcome.IS_FEED : Outcome.TAKES_NO_TRANSACTIONS);
+        }
+        return reused.refuses(append, found)
+                ? Appended.without(Outcome.SEQUENCE_REUSED)
                 : handler.storeIn(transaction, append, found);
     }
 

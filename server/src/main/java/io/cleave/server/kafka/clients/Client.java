@@ -37,6 +37,10 @@ public final class Client {
 
     private static final Pattern DEFAULT_ID_OF_KAFKA_PYTHON = Pattern.compile("kafka-python-[0-9.]+");
 
+    /** A binding gives its own release first, and then the library's. */
+    private static final Pattern LIBRDKAFKA_2_OR_LATER =
+            Pattern.compile("(.*rdkafka-|(?!.*rdkafka-))([2-9]|[1-9][0-9])\\..*");
+
     private final ClientKind shown;
     private final ApiKeys request;
     private final short version;
@@ -247,6 +251,14 @@ public final class Client {
      */
     public boolean abortsWhatNeverBegan() {
         return isLibrdkafka() && shown.endFollowsAnAddition;
+    }
+
+    /**
+     * It gives an aborted transaction's sequence numbers to the next, although those batches may be stored or under way. If its abort
+     * is answered with UNKNOWN_PRODUCER_ID, it gets a new epoch and reports success.
+     */
+    public boolean canBeSentForAnEpochAfterAnAbort() {
+        return isLibrdkafka() && LIBRDKAFKA_2_OR_LATER.matcher(shown.release).matches();
     }
 
     /** It never asks for its offsets again after a refusal, but does after a lost connection. */

@@ -9,12 +9,14 @@ import org.apache.kafka.common.protocol.ApiKeys;
 /** What a connection has shown of its client. The I/O thread takes the notes, and any thread may ask {@link Client}. */
 public final class ClientKind {
     /** What a client's ApiVersions has shown before its login. */
-    public record Greeted(String software, boolean inOldestVersion) {
-        public static final Greeted NOT_AT_ALL = new Greeted("", false);
+    public record Greeted(String software, String release, boolean inOldestVersion) {
+        public static final Greeted NOT_AT_ALL = new Greeted("", "", false);
     }
 
     /** ApiVersions, SaslHandshake and SaslAuthenticate. */
     private static final int REQUESTS_OF_A_LOGIN = 3;
+
+    private static final int MAX_RELEASE_LENGTH = 128;
 
     private static final Set<ApiKeys> NOT_FOR_ADMINS = EnumSet.of(
             ApiKeys.PRODUCE,
@@ -29,6 +31,7 @@ public final class ClientKind {
             ApiKeys.OFFSET_COMMIT);
 
     volatile Client.Software software = Client.Software.UNNAMED;
+    volatile String release = "";
     volatile boolean namesKafkaPython;
     volatile boolean hasOldestGreeting;
 
@@ -58,6 +61,10 @@ public final class ClientKind {
             software = Client.Software.named(name);
             namesKafkaPython = name.equals("kafka-python");
         }
+    }
+
+    public void noteRelease(String version) {
+        release = version.substring(0, Math.min(version.length(), MAX_RELEASE_LENGTH));
     }
 
     public void noteLogin(Greeted greeted) {

@@ -82,6 +82,10 @@ public record Refusal(Errors error, String message) {
     private static final Refusal TAKES_NO_TRANSACTIONS =
             new Refusal(Errors.INVALID_RECORD, "a carrier takes no transactional batches; write to its members");
 
+    /** After this one a transactional producer aborts, raises its epoch and goes on. */
+    private static final Refusal SEQUENCE_REUSED = new Refusal(
+            Errors.UNKNOWN_PRODUCER_ID, "an earlier transaction had these sequence numbers; abort, and try again");
+
     private static final Refusal ILLEGAL_NAME = new Refusal(Errors.INVALID_TOPIC_EXCEPTION, TopicNames.RULE);
     private static final Refusal NO_SUCH_PARTITION = new Refusal(
             Errors.UNKNOWN_TOPIC_OR_PARTITION,
@@ -123,6 +127,7 @@ public record Refusal(Errors error, String message) {
             case NOT_IN_TRANSACTION -> NOT_IN_TRANSACTION;
             case WRONG_TRANSACTIONAL_ID -> WRONG_TRANSACTIONAL_ID;
             case TOO_MANY_PARTICIPANTS -> TOO_MANY_PARTICIPANTS;
+            case SEQUENCE_REUSED -> SEQUENCE_REUSED;
             case TAKES_NO_TRANSACTIONS -> TAKES_NO_TRANSACTIONS;
         };
     }

@@ -134,11 +134,15 @@ public final class TransactionApis {
 
     /** What the client is told. The coordinator gives an abort that error only if nothing is open. */
     public static Errors errorOfEnd(KafkaRequest request, EndTxnRequestData asked, Errors error) {
-        return error == Errors.INVALID_TXN_STATE
-                        && !asked.committed()
-                        && request.client().abortsWhatNeverBegan()
-                ? Errors.NONE
-                : error;
+        boolean isAborted = !asked.committed()
+                && (error == Errors.NONE
+                        || (error == Errors.INVALID_TXN_STATE && request.client().abortsWhatNeverBegan()));
+        if (!isAborted) {
+            return error;
+        }
+        return request.version() < FIRST_END_THAT_RAISES_THE_EPOCH && request.client().canBeSentForAnEpochAfterAnAbort()
+                ? Errors.UNKNOWN_PRODUCER_ID
+                : Errors.NONE;
     }
 
     /** Every request that may change a transactional id passes here. */

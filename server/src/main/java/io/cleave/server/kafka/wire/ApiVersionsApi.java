@@ -53,7 +53,7 @@ public final class ApiVersionsApi {
             return;
         }
         ApiVersionsRequestData wanted = request.parse(new ApiVersionsRequestData());
-        request.connection.noteSoftware(wanted.clientSoftwareName());
+        request.connection.noteSoftware(wanted.clientSoftwareName(), wanted.clientSoftwareVersion());
         // Before version 5 it names neither.
         boolean otherCluster = wanted.clusterId() != null && !wanted.clusterId().equals(clusterId);
         boolean otherNode = wanted.nodeId() >= 0 && !isThisNode.test(wanted.nodeId());

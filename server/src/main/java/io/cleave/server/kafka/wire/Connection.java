@@ -115,12 +115,13 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     public Connection afterLogin(ClientKind.Greeted greeted) {
         greeting.loggedIn();
         clientKind.noteLogin(greeted);
-        noteSoftware(greeted.software());
+        noteSoftware(greeted.software(), greeted.release());
         return this;
     }
 
     /** What the client has called itself. */
-    void noteSoftware(String name) {
+    void noteSoftware(String name, String release) {
+        clientKind.noteRelease(release);
         clientKind.noteSoftware(name);
         if (clientKind.client().keepsItsConnectionToAnOldAddress()) {
             wrongNode.countAppendsAndFetches();

@@ -60,4 +60,21 @@ class ClientTest {
         assertThat(new Client(shown, ApiKeys.METADATA, (short) 4, () -> clientId).needsOneBroker())
                 .isFalse();
     }
+
+    @ParameterizedTest
+    @CsvSource({
+        "librdkafka, 2.0.2, true",
+        "librdkafka, 1.9.2, false",
+        "confluent-kafka-python, 2.14.0-rdkafka-2.14.1, true",
+        "confluent-kafka-python, 2.0.2-rdkafka-1.9.2, false",
+        "rust-rdkafka, 0.36.2-librdkafka-2.3.0, true",
+        "apache-kafka-java, 3.9.1, false"
+    })
+    void onlyLibrdkafkaFromRelease2OnIsSentForAnEpoch(String software, String release, boolean isSent) {
+        ClientKind shown = new ClientKind();
+        shown.noteSoftware(software);
+        shown.noteRelease(release);
+
+        assertThat(shown.client().canBeSentForAnEpochAfterAnAbort()).isEqualTo(isSent);
+    }
 }

@@ -405,7 +405,7 @@ class CostlyRequestsTest implements GroupBroker {
         ConnectionHandler handler = new ConnectionHandler() {
             @Override
             public void handle(KafkaRequest request) {
-                request.connection.noteSoftware(software);
+                request.connection.noteSoftware(software, "");
                 new Senders().connected().admit(request, task -> request.on(channel.eventLoop(), task));
                 GroupRequests.servedBy(groups, channel.eventLoop()).accept(request);
             }

@@ -273,7 +273,7 @@ class RepeatedCommitsTest implements ConnectionHandler {
 
     @Override
     public void handle(KafkaRequest request) {
-        request.connection.noteSoftware(software);
+        request.connection.noteSoftware(software, "");
         OffsetCommitRequestData commit = request.parse(new OffsetCommitRequestData());
         repeats.admit(request, commit)
                 .ifPresent(admission -> request.after(admission.stands(), Runnable::run, () -> {
