@@ -39,7 +39,8 @@ enum AbortFault implements Script {
         }
     },
 
-    ITS_BATCHES_ARRIVE_IN_THE_NEXT_TRANSACTION("ok: [first, next, aborted-too]", "ok: [first, next]", "ok: [first, next]") {
+    ITS_BATCHES_ARRIVE_IN_THE_NEXT_TRANSACTION(
+            "ok: [first, next, aborted-too]", "ok: [first, next]", "ok: [first, next]") {
         @Override
         String play(Program producer, KafkaProxy proxy, String topic) throws Exception {
             Held batches = proxy.holdRequest(ApiKeys.PRODUCE);
@@ -59,7 +60,8 @@ enum AbortFault implements Script {
     };
 
     /** The backoff keeps a batch that is to be repeated in the producer's queue, where the abort finds it. */
-    private static final String SETTINGS = "batch.num.messages=1,retry.backoff.ms=5000,socket.timeout.ms=5000,transactional.id=";
+    private static final String SETTINGS =
+            "batch.num.messages=1,retry.backoff.ms=5000,socket.timeout.ms=5000,transactional.id=";
 
     private static final String OF_RELEASE_1 = " with release 1";
 

@@ -14,7 +14,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Stores a transactional batch in its producer's open transaction, or holds it until one is granted. */
-record TransactionalAppends(OwnerState state, RequestHandler handler, TopicStore store, Grants grants, ReusedSequences reused) {
+record TransactionalAppends(
+        OwnerState state, RequestHandler handler, TopicStore store, Grants grants, ReusedSequences reused) {
     TransactionalAppends(OwnerState state, RequestHandler handler, TopicStore store, Grants grants) {
         this(state, handler, store, grants, new ReusedSequences());
     }

@@ -166,7 +166,10 @@ public final class SaslAuthenticator extends ByteToMessageDecoder {
             return;
         }
         ApiVersionsRequestData asked = new ApiVersionsRequestData(body, header.requestApiVersion());
-        context.channel().attr(GREETED).set(new Greeted(asked.clientSoftwareName(), asked.clientSoftwareVersion(), header.requestApiVersion() == 0));
+        context.channel()
+                .attr(GREETED)
+                .set(new Greeted(
+                        asked.clientSoftwareName(), asked.clientSoftwareVersion(), header.requestApiVersion() == 0));
         if (asked.unknownTaggedFields().stream().anyMatch(field -> field.tag() == Tags.REVOKED_TOKENS)) {
             byte[] digests = String.join("\n", authenticator.revokedDigests()).getBytes(StandardCharsets.UTF_8);
             versions.unknownTaggedFields().add(new RawTaggedField(Tags.REVOKED_TOKENS, digests));

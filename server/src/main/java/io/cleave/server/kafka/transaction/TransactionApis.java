@@ -136,11 +136,13 @@ public final class TransactionApis {
     public static Errors errorOfEnd(KafkaRequest request, EndTxnRequestData asked, Errors error) {
         boolean isAborted = !asked.committed()
                 && (error == Errors.NONE
-                        || (error == Errors.INVALID_TXN_STATE && request.client().abortsWhatNeverBegan()));
+                        || (error == Errors.INVALID_TXN_STATE
+                                && request.client().abortsWhatNeverBegan()));
         if (!isAborted) {
             return error;
         }
-        return request.version() < FIRST_END_THAT_RAISES_THE_EPOCH && request.client().canBeSentForAnEpochAfterAnAbort()
+        return request.version() < FIRST_END_THAT_RAISES_THE_EPOCH
+                        && request.client().canBeSentForAnEpochAfterAnAbort()
                 ? Errors.UNKNOWN_PRODUCER_ID
                 : Errors.NONE;
     }

@@ -97,7 +97,8 @@ public enum Api {
      * requests can fail librdkafka's. Remove it once they pass the acceptance that journal/transactions.md lists. To try them
      * before then, give every node and gateway -Dcleave.transactions=true. The tests with real processes set the variable.
      */
-    public static final boolean HAS_TRANSACTIONS = Boolean.getBoolean("cleave.transactions") || Boolean.parseBoolean(System.getenv("CLEAVE_TRANSACTIONS"));
+    public static final boolean HAS_TRANSACTIONS =
+            Boolean.getBoolean("cleave.transactions") || Boolean.parseBoolean(System.getenv("CLEAVE_TRANSACTIONS"));
 
     /** Who serves a request. */
     public enum Target {
