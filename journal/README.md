@@ -321,6 +321,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A small JoinGroup wrote its member's whole assignment to the log](bugs/rejoins-rewrite-assignment.md) | fixed |
 | [A producer's backlog made its token's groups lose their members](bugs/appends-expel-members.md) | fixed |
 | [An abort overtook its addition, and stopped librdkafka](bugs/abort-overtakes-addition.md) | fixed |
+| [kafkajs read aborted records, and skipped committed ones](bugs/kafkajs-reads-aborted-records.md) | fixed |
 | [An aborted transaction's sequence numbers tore the next one](bugs/aborted-numbers-tear-the-next-transaction.md) | fixed |
 | [librdkafka was told that a committed transaction was aborted](bugs/abort-confirmed-after-commit.md) | fixed |
 | [Many idle groups stalled their node, and had it evicted](bugs/idle-groups-stall-node.md) | fixed |

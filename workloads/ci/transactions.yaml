@@ -11,4 +11,4 @@ events:
   - {at_phase: done, do: pause, target: source, for: 4s}
   - {after: 6s, do: kill, target: destination, for: 2s}
 expect: {transactions_failed: 0}
-expect_at_least: {splits_done: 1, transactions: 700}
+expect_at_least: {splits_done: 1, transactions: 1670}

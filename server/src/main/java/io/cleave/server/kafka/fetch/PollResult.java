@@ -2,7 +2,6 @@ package io.cleave.server.kafka.fetch;
 
 import io.cleave.core.load.Delivery;
 import io.cleave.core.log.LogReader;
-import io.cleave.core.topic.Abort;
 import io.cleave.core.topic.BatchPlace;
 import io.cleave.core.topic.KeptView;
 import io.cleave.core.topic.StoredBatch;
@@ -55,6 +54,8 @@ final class PollResult {
 
     /** The offset after the last transactional batch that it has been given, or 0. */
     private long transactionalTo;
+
+    private @Nullable TransactionalBatches transactional;
 
     private List<AbortedTransaction> aborted = List.of();
 
@@ -263,6 +264,8 @@ final class PollResult {
         }
         if (Batches.isTransactional(batch)) {
             transactionalTo = first + count;
+            transactional = transactional == null ? new TransactionalBatches() : transactional;
+            transactional.add(first, batch);
         }
         memory.add(first, batch, records, expectedBytes);
         recordCount += count;
@@ -321,12 +324,7 @@ final class PollResult {
                         records = null;
                         return;
                     }
-                    aborted = found.stream()
-                            .sorted(Comparator.comparingLong(Abort::first))
-                            .map(abort -> new AbortedTransaction()
-                                    .setProducerId(abort.producer())
-                                    .setFirstOffset(abort.first()))
-                            .toList();
+                    aborted = Objects.requireNonNull(transactional).list(found);
                 });
     }
 
