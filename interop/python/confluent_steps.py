@@ -29,6 +29,15 @@ def commit_ended(error: Any, partitions: list[Any]) -> None:
     open_commits.discard(partitions[0].offset)
 
 
+def send(producer: Any, topic: str, value: str) -> None:
+    try:
+        producer.produce(topic, value, on_delivery=delivered)
+    except KafkaException as failure:
+        # An earlier record may have failed the transaction already, and its commit will say so.
+        if failure.args[0].name() != "_STATE":
+            raise
+
+
 def transact(producer: Any, call: str) -> str:
     try:
         getattr(producer, "init_transactions" if call == "init" else call + "_transaction")()
@@ -40,7 +49,7 @@ def transact(producer: Any, call: str) -> str:
 
 def carry_out(client: Any, order: str, topic: str = "", value: str = "") -> str:
     if order == "send":
-        client.produce(topic, value, on_delivery=delivered)
+        send(client, topic, value)
     elif order == "flush":
         client.flush()
         values = " ".join(acknowledged)
