@@ -21,6 +21,8 @@ public enum Outcome {
     IS_FEED,
     /** The feed of the topic's family is too far behind. This attempt stored nothing. */
     FEED_LAGS,
+    /** The table can't note another carrier, so this one's members wouldn't get its retention. Nothing was changed. */
+    TOO_MANY_CARRIERS,
     NO_SUCH_TOPIC,
     ALREADY_EXISTS,
     /** The topic's partitions are being created or deleted. That will finish without further orders, so ask again. */
@@ -56,6 +58,8 @@ public enum Outcome {
     TOO_MANY_PARTICIPANTS,
     /** The topic is a carrier, and the batch is transactional. Nothing was stored. */
     TAKES_NO_TRANSACTIONS,
+    /** A transactional batch has sequence numbers that its producer has used for other batches too. It needs a new epoch. Nothing was stored. */
+    SEQUENCE_REUSED,
     /** The change may have been given up, and would undo a later one. Its client must ask again over a new connection. */
     LATE
 }

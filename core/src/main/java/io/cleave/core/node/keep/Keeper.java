@@ -13,7 +13,6 @@ import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.CompactionState;
 import io.cleave.core.topic.Topic;
-import io.cleave.core.topic.settings.TopicSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -70,7 +69,8 @@ public final class Keeper {
             NodeSettings settings,
             TopicStore store,
             TopicTrimmer trimmer,
-            Consumer<Topic> onPatrol) {
+            Consumer<Topic> onPatrol,
+            Runnable whenFenced) {
         this.onPatrol = onPatrol;
         this.state = state;
         this.environment = environment;
@@ -79,7 +79,7 @@ public final class Keeper {
         this.trimmer = trimmer;
         keeping = store.keeping;
         failures = new FailedRewrites(state, environment.events());
-        rewrites = new Rewrites(state, environment, store, settings.rewrites());
+        rewrites = new Rewrites(state, environment, store, settings.rewrites(), whenFenced);
         losses = new LossChecks(state, rewrites, this::isKept);
         sizes = new SizeChecks(state, environment, trimmer, rewrites.lane);
         sweep = new RoundSweep(state, environment, keeping, rewrites, settings.chunkTopics());
@@ -140,6 +140,15 @@ public final class Keeper {
 
     /** Returns when to be called again. Heartbeats wake the node often enough for the patrol. */
     public long step(long now, BooleanSupplier isStalled) {
+        long wakeAt = stepRewrites(now, isStalled);
+        return Math.min(wakeAt, rewrites.packs.step(now));
+    }
+
+    public void abandon() {
+        rewrites.packs.abandon();
+    }
+
+    private long stepRewrites(long now, BooleanSupplier isStalled) {
         long earned = (now - patrolledAtNanos) / PATROL_NANOS_PER_TOPIC;
         if (earned >= FEWEST_PER_PATROL) {
             patrolledAtNanos = now;
@@ -147,7 +156,7 @@ public final class Keeper {
                 sweep.lookAgain(hash);
                 losses.lookAgain(hash);
             });
-            if ((state.topics.mayNeedUpkeep() || keeping.mustKeep(TopicSettings.NONE)) && !isStalled.getAsBoolean()) {
+            if ((state.topics.mayNeedUpkeep() || keeping.concernsPlainTopics()) && !isStalled.getAsBoolean()) {
                 patrol((int) Math.min(earned, MOST_PER_PATROL), now);
             }
         }
@@ -173,11 +182,10 @@ public final class Keeper {
 
     private void patrol(int topics, long now) {
         budget.fitTo(environment.logs().diskUsage(), state.table().logRetention());
-        boolean keepsAll = keeping.mustKeep(TopicSettings.NONE);
         List<Topic> found = new ArrayList<>();
         int[] visited = {0};
         long through = state.topics.scan(new HashRange(nextHash, Long.MAX_VALUE), 0, (item, stamp) -> {
-            if (item instanceof Topic topic && !topic.isDeleted() && (keepsAll || topic.needsUpkeep())) {
+            if (item instanceof Topic topic && !topic.isDeleted() && keeping.concerns(topic)) {
                 found.add(topic);
             }
             return ++visited[0] < topics;

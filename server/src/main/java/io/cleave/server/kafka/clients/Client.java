@@ -40,6 +40,10 @@ public final class Client {
     /** KIP-951. */
     private static final short FIRST_PRODUCE_WITH_LEADERS = 10;
 
+    /** A binding gives its own release first, and then the library's. */
+    private static final Pattern LIBRDKAFKA_2_OR_LATER =
+            Pattern.compile("(.*rdkafka-|(?!.*rdkafka-))([2-9]|[1-9][0-9])\\..*");
+
     private final ClientKind shown;
     private final ApiKeys request;
     private final short version;
@@ -268,6 +272,14 @@ public final class Client {
      */
     public boolean abortsWhatNeverBegan() {
         return isLibrdkafka() && shown.endFollowsAnAddition;
+    }
+
+    /**
+     * It gives an aborted transaction's sequence numbers to the next, although those batches may be stored or under way. If its abort
+     * is answered with UNKNOWN_PRODUCER_ID, it gets a new epoch and reports success.
+     */
+    public boolean canBeSentForAnEpochAfterAnAbort() {
+        return isLibrdkafka() && LIBRDKAFKA_2_OR_LATER.matcher(shown.release).matches();
     }
 
     /** It never asks for its offsets again after a refusal, but does after a lost connection. */

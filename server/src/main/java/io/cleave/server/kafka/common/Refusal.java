@@ -67,6 +67,9 @@ public record Refusal(Errors error, String message) {
     private static final Refusal IS_FEED = new Refusal(
             Errors.POLICY_VIOLATION,
             "a feed takes only copies of its family's records, and neither a feed nor a carrier takes further partitions");
+    private static final Refusal TOO_MANY_CARRIERS = new Refusal(
+            Errors.POLICY_VIOLATION,
+            "the cluster can't note another carrier, so this one's members wouldn't get its retention.ms; have its prefix declared with 'cleave family add' first");
     private static final Refusal KEY_MISSING =
             new Refusal(Errors.INVALID_RECORD, "the topic is compacted, so every record needs a key");
     private static final Refusal TOO_FAR_AHEAD = new Refusal(
@@ -81,6 +84,10 @@ public record Refusal(Errors error, String message) {
             new Refusal(Errors.POLICY_VIOLATION, "the transaction has as many partitions and groups as it may");
     private static final Refusal TAKES_NO_TRANSACTIONS =
             new Refusal(Errors.INVALID_RECORD, "a carrier takes no transactional batches; write to its members");
+
+    /** After this one a transactional producer aborts, raises its epoch and goes on. */
+    private static final Refusal SEQUENCE_REUSED = new Refusal(
+            Errors.UNKNOWN_PRODUCER_ID, "an earlier transaction had these sequence numbers; abort, and try again");
 
     private static final Refusal ILLEGAL_NAME = new Refusal(Errors.INVALID_TOPIC_EXCEPTION, TopicNames.RULE);
     private static final Refusal NO_SUCH_PARTITION = new Refusal(
@@ -105,6 +112,7 @@ public record Refusal(Errors error, String message) {
             case UNKNOWN -> UNKNOWN;
             case DISK_FULL -> DISK_FULL;
             case TOO_LARGE -> TOO_LARGE;
+            case TOO_MANY_CARRIERS -> TOO_MANY_CARRIERS;
             case IS_FEED -> IS_FEED;
             case FEED_LAGS -> FEED_LAGS;
             case NO_MEMBER -> NO_MEMBER;
@@ -123,6 +131,7 @@ public record Refusal(Errors error, String message) {
             case NOT_IN_TRANSACTION -> NOT_IN_TRANSACTION;
             case WRONG_TRANSACTIONAL_ID -> WRONG_TRANSACTIONAL_ID;
             case TOO_MANY_PARTICIPANTS -> TOO_MANY_PARTICIPANTS;
+            case SEQUENCE_REUSED -> SEQUENCE_REUSED;
             case TAKES_NO_TRANSACTIONS -> TAKES_NO_TRANSACTIONS;
         };
     }
