@@ -23,6 +23,8 @@ public final class TopicRetention {
             RecordAges counted = topic.ages == null ? new RecordAges() : topic.ages;
             topic.ages = counted;
             changed = counted.count(topic.end, retentionMs, nowNanos, wallMillis);
+            // A mark from when the topic was empty goes without moving the start.
+            changed |= counted.haveAllReached(0, retentionMs);
             changed |= topic.deleteBefore(counted.expire(retentionMs));
         }
         long maxBytes = topic.settings.retentionBytes();

@@ -97,17 +97,13 @@ public final class RecordAges {
 
     /** Whether everything before the offset is known to have that age. */
     public boolean haveAllReached(long offset, long ageMs) {
-        return ageBefore(offset, marks) >= ageMs;
+        return marks.stream().anyMatch(mark -> mark.offset() >= offset && mark.ageMs() >= ageMs);
     }
 
     /** By offset, how old everything before it is known to be. Any thread may use the result. */
     public LongUnaryOperator asTheyStand() {
         List<Mark> copy = List.copyOf(marks);
-        return offset -> ageBefore(offset, copy);
-    }
-
-    private static long ageBefore(long offset, List<Mark> marks) {
-        return marks.stream()
+        return offset -> copy.stream()
                 .filter(mark -> mark.offset() >= offset)
                 .mapToLong(Mark::ageMs)
                 .max()
