@@ -7,6 +7,7 @@ import io.cleave.cli.terminal.LoadColumns;
 import io.cleave.cli.terminal.Terminal;
 import io.cleave.core.Units;
 import io.cleave.core.load.NamedLoad;
+import io.cleave.core.metrics.ClusterWaits;
 import io.cleave.core.metrics.LatencyHistory;
 import io.cleave.core.metrics.LatencySummary;
 import io.cleave.core.ring.HashRange;
@@ -33,7 +34,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "top",
         description =
-                "Shows latency, and the busiest partitions, nodes, topics and tenants, live until Ctrl-C. In a pipe it shows them once.",
+                "Shows latency, the machines that cause waits, and the busiest partitions, nodes, topics and tenants, live until Ctrl-C. In a pipe it shows them once.",
         footer = "%nExample:%n  cleave top -n 1 -o json")
 public final class TopCommand implements Callable<Integer> {
     private static final String CLEAR_SCREEN = "\033[H\033[2J";
@@ -47,7 +48,8 @@ public final class TopCommand implements Callable<Integer> {
             List<NodeView> nodes,
             List<BusyTopic> topics,
             List<NamedLoadView> tenants,
-            LatencyHistory.Recent latency) {}
+            LatencyHistory.Recent latency,
+            ClusterWaits waits) {}
 
     public record BusyTopic(String topic, long partition, double appendsPerSecond, LoadView load) {}
 
@@ -72,7 +74,11 @@ public final class TopCommand implements Callable<Integer> {
         boolean live = terminal.isLive() && !once;
         while (true) {
             StatusView status = admin.status();
-            Top top = top(status, admin.partitions(), admin.recentLatency(Math.max(0, rows) + SPARE_LATENCIES));
+            Top top = top(
+                    status,
+                    admin.partitions(),
+                    admin.recentLatency(Math.max(0, rows) + SPARE_LATENCIES),
+                    admin.waits());
             String plot = terminal.isForPeople() ? plot(admin) : "";
             terminal.aside(live ? CLEAR_SCREEN : "");
             terminal.show(top, shown -> describe(status, shown, plot));
@@ -95,7 +101,8 @@ public final class TopCommand implements Callable<Integer> {
                         .toList());
     }
 
-    private Top top(StatusView status, List<PartitionView> partitions, LatencyHistory.Recent latency) {
+    private Top top(
+            StatusView status, List<PartitionView> partitions, LatencyHistory.Recent latency, ClusterWaits waits) {
         List<BusyTopic> topics = status.load().heaviestTopics().stream()
                 .map(topic -> new BusyTopic(
                         topic.name(),
@@ -108,7 +115,8 @@ public final class TopCommand implements Callable<Integer> {
                 busiest(status.nodes(), NodeView::load),
                 busiest(topics, BusyTopic::load),
                 busiest(status.load().heaviestTenants(), NamedLoadView::load),
-                latency);
+                latency,
+                waits);
     }
 
     private static long partitionOf(String name, List<PartitionView> partitions) {
@@ -127,7 +135,7 @@ public final class TopCommand implements Callable<Integer> {
                 .toList();
     }
 
-    private static String describe(StatusView status, Top top, String plot) {
+    private String describe(StatusView status, Top top, String plot) {
         Columns<PartitionView> ofPartition = new Columns<PartitionView>()
                 .text("PARTITION", PartitionView::id)
                 .text("NODE", PartitionView::owner)
@@ -162,7 +170,10 @@ public final class TopCommand implements Callable<Integer> {
         String total = "%s appends/s%s. %s"
                 .formatted(Columns.grouped(status.appendsPerSecond()), latency, StatusCommand.verdict(status));
         return Stream.of(
-                        total + describe(status.load()),
+                        total
+                                + describe(status.load())
+                                + WaitsText.ofUsual(top.waits().usual()),
+                        WaitsText.ofCulprits(top.waits(), rows),
                         plot,
                         partitions,
                         nodes,

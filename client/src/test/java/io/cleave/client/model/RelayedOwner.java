@@ -2,6 +2,7 @@ package io.cleave.client.model;
 
 import io.cleave.client.internal.transport.Transport;
 import io.cleave.common.RelayTags;
+import io.cleave.core.metrics.LatencyTotal;
 import io.cleave.core.protocol.Relayed;
 import io.cleave.core.relay.RelaySender;
 import io.cleave.core.ring.Address;
@@ -71,7 +72,12 @@ public final class RelayedOwner {
             int relay = node;
             relays.put(
                     node,
-                    new RelaySender((to, sent) -> arrive(relay, (Relayed.Requests) sent), cluster, node, 4 << 20));
+                    new RelaySender(
+                            (to, sent) -> arrive(relay, (Relayed.Requests) sent),
+                            cluster,
+                            node,
+                            4 << 20,
+                            new LatencyTotal()));
         }
         table = Table.UNSEEDED.apply(new Commit(1, 1, 0, 0, 0, "", "", changes));
     }

@@ -14,21 +14,30 @@ import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /** Tells nodes of the commits that concern them. The rest reaches them by gossip. */
 final class CommitNotifier {
     private final ToLongFunction<Incarnation> timeoutMsOf;
     private final LongSupplier meanAppends;
+    private final Supplier<List<Integer>> slowNodes;
     private final Network network;
     private final Map<Integer, Long> concerning = new HashMap<>();
     private long concerningAll;
 
-    CommitNotifier(ToLongFunction<Incarnation> timeoutMsOf, LongSupplier meanAppends, Network network, Table table) {
+    CommitNotifier(
+            ToLongFunction<Incarnation> timeoutMsOf,
+            LongSupplier meanAppends,
+            Supplier<List<Integer>> slowNodes,
+            Network network,
+            Table table) {
+        this.slowNodes = slowNodes;
         this.meanAppends = meanAppends;
         this.timeoutMsOf = timeoutMsOf;
         this.network = network;
@@ -46,7 +55,8 @@ final class CommitNotifier {
                         table.leader().fence(),
                         version,
                         timeoutMsOf.applyAsLong(incarnation),
-                        meanAppends.getAsLong()));
+                        meanAppends.getAsLong(),
+                        slowNodes.get()));
     }
 
     void tell(Member member, Table table) {

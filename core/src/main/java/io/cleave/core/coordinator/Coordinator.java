@@ -181,7 +181,8 @@ public final class Coordinator {
         rounds = new RoundRunner(time, failureDetector, loads, logs, thread);
         heat = new HeatHistory(clock, time, loads);
         latencies = new LatencyHistory(clock);
-        notifier = new CommitNotifier(hotNodes::shortestTimeoutMs, rebalancer::meanAppends, network, table);
+        notifier = new CommitNotifier(
+                hotNodes::shortestTimeoutMs, rebalancer::meanAppends, failureDetector.slowNodes::all, network, table);
         admissions = new CommitBatching(time, failureDetector, LONGEST_ADMISSION_GAP_MS);
         inheritances = new CommitBatching(time, failureDetector, LONGEST_INHERITANCE_GAP_MS);
         nodeChecks = new Pacing(time);
@@ -274,6 +275,7 @@ public final class Coordinator {
             heirPlanner.tick(index);
             rebalancer.tick(index);
         }
+        failureDetector.slowNodes.tick(index.table());
         closings.tick();
         disks.tick(index.table());
         formats.tick();
@@ -387,7 +389,8 @@ public final class Coordinator {
                 policyRunner.reasoning(index.table().policy()),
                 formats.support(index.table()),
                 heirPlanner.falseSuspicions(),
-                rounds.overview(index.table()));
+                rounds.overview(index.table()),
+                failureDetector.slowNodes.waits());
     }
 
     /** Oldest first, and only from this term. */

@@ -4,6 +4,7 @@ import io.cleave.core.Clock;
 import io.cleave.core.coordinator.state.CoordinatorSettings;
 import io.cleave.core.load.Heaviest;
 import io.cleave.core.log.LogEnds;
+import io.cleave.core.metrics.Timings;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.table.Commit;
 import io.cleave.core.table.Incarnation;
@@ -67,7 +68,8 @@ public final class FailoverWarmup implements Clock, LogEnds {
                 TopicMemory.ofHeap(1L << 30),
                 Control.Storage.UNKNOWN,
                 Incarnation.NONE,
-                0);
+                0,
+                Timings.UNKNOWN);
     }
 
     @Override

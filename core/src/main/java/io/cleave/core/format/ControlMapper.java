@@ -159,6 +159,7 @@ final class ControlMapper {
                 .setFollowing(TableMapper.toProto(heartbeat.following()))
                 .setLogStalledMs(heartbeat.logStalledMs())
                 .setMachineBusyPercent(heartbeat.machineBusyPercent())
+                .setTimings(TimingsMapper.toProto(heartbeat.timings()))
                 .setTopicCapacityBytes(heartbeat.memory().capacityBytes())
                 .addAllLoads(map(heartbeat.loads(), LoadMapper::toProto))
                 .setHeaviest(LoadMapper.toProto(heartbeat.heaviest()))
@@ -183,7 +184,8 @@ final class ControlMapper {
                 new TopicMemory(proto.getTopicCapacityBytes()),
                 fromProto(proto.getStorage()),
                 proto.hasFollowing() ? TableMapper.fromProto(proto.getFollowing()) : Incarnation.NONE,
-                proto.getMachineBusyPercent());
+                proto.getMachineBusyPercent(),
+                TimingsMapper.fromProto(proto.getTimings()));
     }
 
     private static ControlProto.Storage toProto(Control.Storage storage) {
@@ -306,12 +308,17 @@ final class ControlMapper {
                 .setVersion(lookAt.version())
                 .setNodeTimeoutMs(lookAt.nodeTimeoutMs())
                 .setMeanAppends(lookAt.meanAppends())
+                .addAllSlowNodes(lookAt.slowNodes())
                 .build();
     }
 
     private static Control.LookAt fromProto(ControlProto.LookAt proto) {
         return new Control.LookAt(
-                proto.getFence(), proto.getVersion(), proto.getNodeTimeoutMs(), proto.getMeanAppends());
+                proto.getFence(),
+                proto.getVersion(),
+                proto.getNodeTimeoutMs(),
+                proto.getMeanAppends(),
+                List.copyOf(proto.getSlowNodesList()));
     }
 
     private static ControlProto.Suspected toProto(Control.Suspected suspected) {

@@ -1,5 +1,6 @@
 package io.cleave.core.log;
 
+import io.cleave.core.metrics.RoundTrip;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +90,14 @@ public interface Logs extends LogReader, LogEnds {
         default List<Integer> laggingNodes() {
             return List.of();
         }
+
+        /** How long each node that holds a copy has lately taken to store an entry. */
+        default List<RoundTrip> copyRoundTrips() {
+            return List.of();
+        }
+
+        /** These nodes are said to be slow at present, so copies should go to others. It replaces the last list. */
+        default void avoid(List<Integer> slowNodes) {}
 
         /** Stops trying, and frees what it holds. */
         void abandon();

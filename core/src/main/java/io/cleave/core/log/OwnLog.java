@@ -4,6 +4,7 @@ import io.cleave.core.Clock;
 import io.cleave.core.Invariant;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.metrics.LatencyTotal;
+import io.cleave.core.metrics.RoundTrip;
 import io.cleave.core.table.FormatLevel;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -264,6 +265,15 @@ public final class OwnLog {
         return writer.laggingNodes();
     }
 
+    public List<RoundTrip> copyRoundTrips() {
+        return writer.copyRoundTrips();
+    }
+
+    /** See {@link Logs.Writer#avoid}. */
+    public void avoid(List<Integer> slowNodes) {
+        writer.avoid(slowNodes);
+    }
+
     /** A request with so many appends waits for what has been added so far. */
     public void appendsWait(int appends) {
         if (wanted) {
@@ -378,6 +388,11 @@ public final class OwnLog {
 
     public long lastDurableNanos() {
         return lastDurableNanos;
+    }
+
+    /** How long the newest durable entry took to become so. */
+    public long lastWriteNanos() {
+        return lastDurableNanos - durableCutNanos;
     }
 
     public boolean hasTakenAWrite() {

@@ -9,6 +9,8 @@ import io.cleave.core.load.Delivery;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.metrics.NodeLatencies;
 import io.cleave.core.metrics.NodeStatus;
+import io.cleave.core.metrics.StageMeter;
+import io.cleave.core.metrics.Timings;
 import io.cleave.core.node.serve.RequestHandler;
 import io.cleave.core.node.serve.RingFetcher;
 import io.cleave.core.node.state.Broker;
@@ -69,6 +71,7 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
     private final NodeEnvironment environment;
     private final RingFetcher catchUp;
     private final NodeLatencies latencies = new NodeLatencies();
+    private final StageMeter stages;
     private final RelayAdvisor advisor;
     private final RelaySender relaySender;
     private final RelayReceiver relayReceiver;
@@ -93,9 +96,11 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         this.settings = settings;
         this.environment = environment;
         catchUp = new RingFetcher(environment);
+        stages = new StageMeter(latencies, environment.clock());
         run = environment.random().nextLong();
         advisor = new RelayAdvisor(settings.relayAbove(), environment.clock().nanos());
-        relaySender = new RelaySender(environment.network(), environment.clock(), run, settings.relayBytes());
+        relaySender = new RelaySender(
+                environment.network(), environment.clock(), run, settings.relayBytes(), latencies.relayWaits());
         relayReceiver = new RelayReceiver(environment.network(), environment.clock(), this);
         nextHeartbeatNanos = environment.clock().nanos();
         heardFromCoordinatorNanos = nextHeartbeatNanos;
@@ -130,6 +135,10 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
     /** Unlike the rest, any thread may call this. */
     public NodeLatencies latencies() {
         return latencies;
+    }
+
+    public StageMeter stages() {
+        return stages;
     }
 
     /** What holds a feed up here, in words for an operator, or nothing. Any thread may call this too. */
@@ -285,7 +294,7 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
                 report(current);
             }
         }
-        return Math.min(Math.min(wakeAt, catchUp.step(table)), nextHeartbeatNanos);
+        return Math.min(Math.min(wakeAt, catchUp.step(table)), stages.running(now, nextHeartbeatNanos));
     }
 
     @Override
@@ -460,7 +469,8 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         Address coordinator = table.leader().peer();
         feedTrouble = current == null ? "" : current.deliveryTrouble();
         if (current != null) {
-            environment.network().send(coordinator, current.heartbeat(machineBusyPercent));
+            Timings timings = stages.report(current.state.log.copyRoundTrips(), List.of());
+            environment.network().send(coordinator, current.heartbeat(machineBusyPercent, timings));
             current.sweeps.report();
             if (leaving) {
                 environment.network().send(coordinator, new Control.Leaving(current.state.self));

@@ -3,6 +3,7 @@ package io.cleave.core.node;
 import io.cleave.core.log.Logs;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.metrics.NodeLatencies;
+import io.cleave.core.metrics.Timings;
 import io.cleave.core.node.carry.Carriers;
 import io.cleave.core.node.courier.TransactionCouriers;
 import io.cleave.core.node.feed.Feeds;
@@ -117,7 +118,7 @@ public final class Owner implements Logs.Listener {
         couriers = new TransactionCouriers(state, environment);
         grants = new Grants(state, environment.clock(), couriers.enlists);
         orphans = new OrphanWatch(state, environment.clock(), couriers.inquiries, this::abort);
-        latencies = new AppendLatencies(state, totals.appends());
+        latencies = new AppendLatencies(state, totals);
         quotas = new TopicQuotas(self, state.topics, state::servedRanges, environment.network(), environment.clock());
         TopicStore store = new TopicStore(state, environment, settings.memory(), quotas, checkpointer::cutEntry);
         growth = new GrowthRoom(state, environment, settings.memory());
@@ -276,7 +277,7 @@ public final class Owner implements Logs.Listener {
         return milestones > milestonesReported;
     }
 
-    public Control.Heartbeat heartbeat(int machineBusyPercent) {
+    public Control.Heartbeat heartbeat(int machineBusyPercent, Timings timings) {
         milestonesReported = milestones();
         Table table = state.table();
         long now = environment.clock().nanos();
@@ -296,7 +297,8 @@ public final class Owner implements Logs.Listener {
                 settings.memory(),
                 new Control.Storage(environment.logs().diskUsage(), state.log.isOutOfSpace(), state.log.laggingNodes()),
                 follower.writer(),
-                machineBusyPercent);
+                machineBusyPercent,
+                timings);
     }
 
     /** What holds a feed or a carrier up here, in words for an operator, or nothing. */

@@ -7,6 +7,7 @@ import io.cleave.core.load.NamedLoad;
 import io.cleave.core.log.DiskUsage;
 import io.cleave.core.log.ExpiryWish;
 import io.cleave.core.metrics.PartitionLatency;
+import io.cleave.core.metrics.Timings;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.NodeInfo;
@@ -52,7 +53,8 @@ public sealed interface Control extends Message {
             TopicMemory memory,
             Storage storage,
             Incarnation following,
-            int machineBusyPercent)
+            int machineBusyPercent,
+            Timings timings)
             implements Control {}
 
     /**
@@ -106,8 +108,10 @@ public sealed interface Control extends Message {
      *
      * @param nodeTimeoutMs how long the sender lets a node be silent, which sets the pace of heartbeats
      * @param meanAppends what the live nodes take in a second, on average; 0 if that is unknown
+     * @param slowNodes those that cause waits at present, in order, which shouldn't be chosen for anything
      */
-    record LookAt(long fence, long version, long nodeTimeoutMs, long meanAppends) implements Control {
+    record LookAt(long fence, long version, long nodeTimeoutMs, long meanAppends, List<Integer> slowNodes)
+            implements Control {
         private static final int HEARTBEATS_PER_TIMEOUT = 5;
         private static final long FASTEST_HEARTBEAT_MS = 40;
         private static final long SLOWEST_HEARTBEAT_MS = 1000;

@@ -1,6 +1,7 @@
 package io.cleave.core.relay;
 
 import io.cleave.core.Clock;
+import io.cleave.core.metrics.LatencyTotal;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.protocol.Relayed;
 import io.cleave.core.ring.Address;
@@ -58,6 +59,9 @@ public final class RelaySender {
         final List<Pending> pending = new ArrayList<>();
         int bytes;
         long sentAtNanos;
+
+        /** Over its requests. It may wrap round, which the difference from another such sum doesn't mind. */
+        long sumOfArrivalNanos;
     }
 
     /** All that waits for one owner. */
@@ -83,6 +87,7 @@ public final class RelaySender {
     private final long sender;
     private final int maxPendingBytes;
     private final Map<Incarnation, Line> lines = new LinkedHashMap<>();
+    private final LatencyTotal waits;
     private long tableVersion;
     private long sequence;
     private int pendingBytes;
@@ -90,8 +95,10 @@ public final class RelaySender {
     /**
      * @param sender a random number
      * @param maxPendingBytes beyond which requests are refused
+     * @param waits is told how long requests stay here before they leave
      */
-    public RelaySender(Network network, Clock clock, long sender, int maxPendingBytes) {
+    public RelaySender(Network network, Clock clock, long sender, int maxPendingBytes, LatencyTotal waits) {
+        this.waits = waits;
         this.network = network;
         this.clock = clock;
         this.sender = sender;
@@ -118,6 +125,7 @@ public final class RelaySender {
         int bytes = REQUEST_OVERHEAD_BYTES + Append.bytesOf(request.appends());
         bundle.pending.add(new Pending(request, answer));
         bundle.bytes += bytes;
+        bundle.sumOfArrivalNanos += clock.nanos();
         pendingBytes += bytes;
         if (bundle.bytes >= FULL_MESSAGE_BYTES) {
             sendWhatIsDue(line, clock.nanos());
@@ -177,6 +185,8 @@ public final class RelaySender {
                 line.overdueAtNanos = now + TIMEOUT_NANOS;
             }
             bundle.sentAtNanos = now;
+            int requests = bundle.pending.size();
+            waits.record((requests * now - bundle.sumOfArrivalNanos) / requests, requests);
             line.unansweredBySequence.put(++sequence, bundle);
             // An owner that falls behind gets fewer and fuller messages, which is what it needs to catch up.
             line.nextMessageAtNanos = now + Math.min(LINGER_NANOS * line.unansweredBySequence.size(), MAX_GAP_NANOS);

@@ -2,6 +2,7 @@ package io.cleave.core.relay;
 
 import io.cleave.core.Clock;
 import io.cleave.core.format.Formats;
+import io.cleave.core.metrics.LatencyTotal;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.protocol.Relayed;
 import io.cleave.core.ring.Address;
@@ -36,7 +37,7 @@ public final class RelayWarmup implements Clock, RelayReceiver.Owner {
     private final Incarnation owner = new Incarnation(0, 1);
     private final Address address = new Address("warm-up", 1);
     private final Table table = seededTable();
-    private final RelaySender sender = new RelaySender(this::deliver, this, 1, Integer.MAX_VALUE);
+    private final RelaySender sender = new RelaySender(this::deliver, this, 1, Integer.MAX_VALUE, new LatencyTotal());
     private final RelayReceiver receiver = new RelayReceiver(this::deliver, this, this);
     private final Queue<Message> inFlight = new ArrayDeque<>();
     private RelayAdvisor advisor = new RelayAdvisor(1, 0);

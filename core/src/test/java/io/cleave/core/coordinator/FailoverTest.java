@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cleave.core.coordinator.request.Cut;
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.load.Heaviest;
+import io.cleave.core.metrics.Timings;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
@@ -303,7 +304,8 @@ class FailoverTest {
                 ScriptedCluster.ROOMY,
                 Control.Storage.UNKNOWN,
                 Incarnation.NONE,
-                0);
+                0,
+                Timings.UNKNOWN);
     }
 
     private List<Long> ids(int node) {

@@ -15,6 +15,7 @@ import io.cleave.core.load.Load;
 import io.cleave.core.load.NamedLoad;
 import io.cleave.core.log.BackupMark;
 import io.cleave.core.log.LogEnds;
+import io.cleave.core.metrics.Timings;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Control.Adoption;
 import io.cleave.core.protocol.Control.CopyProgress;
@@ -411,7 +412,8 @@ final class ScriptedCluster implements Clock {
                 node.memory,
                 node.storage,
                 node.following,
-                node.machineBusyPercent);
+                node.machineBusyPercent,
+                Timings.UNKNOWN);
     }
 
     /** Once caught up, a destination keeps pulling what changes, for as long as it can reach the source. */

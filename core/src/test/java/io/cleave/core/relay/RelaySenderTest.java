@@ -3,6 +3,7 @@ package io.cleave.core.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.Clock;
+import io.cleave.core.metrics.LatencyTotal;
 import io.cleave.core.protocol.Relayed;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
@@ -24,7 +25,7 @@ class RelaySenderTest implements Clock {
     @Test
     void anOwnerThatFallsBehindGetsFewerMessages() {
         List<Long> sentAt = new ArrayList<>();
-        RelaySender sender = new RelaySender((to, message) -> sentAt.add(millis), this, 1, 4 << 20);
+        RelaySender sender = new RelaySender((to, message) -> sentAt.add(millis), this, 1, 4 << 20, new LatencyTotal());
         Table table = RelayWarmup.seededTable();
         Relayed.Ticket ticket = new Relayed.Ticket(new Incarnation(0, 1).logId(), 0);
         for (; millis <= 50; millis++) {
@@ -104,7 +105,11 @@ class RelaySenderTest implements Clock {
         final List<Outcome> outcomes = new ArrayList<>();
         Table table = RelayWarmup.seededTable();
         final RelaySender sender = new RelaySender(
-                (to, message) -> sent.add((Relayed.Requests) message), RelaySenderTest.this, 1, 4 << 20);
+                (to, message) -> sent.add((Relayed.Requests) message),
+                RelaySenderTest.this,
+                1,
+                4 << 20,
+                new LatencyTotal());
 
         Backlog(int requests) {
             add(requests);

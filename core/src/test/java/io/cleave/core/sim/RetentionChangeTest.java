@@ -185,7 +185,8 @@ class RetentionChangeTest {
                 return false;
             }
             if (packet.message() instanceof Control.LookAt look && look.version() > knownVersion) {
-                var old = new Control.LookAt(look.fence(), knownVersion, look.nodeTimeoutMs(), look.meanAppends());
+                var old = new Control.LookAt(
+                        look.fence(), knownVersion, look.nodeTimeoutMs(), look.meanAppends(), look.slowNodes());
                 s.wire.send(new SimulatedNetwork.Packet(packet.from(), packet.to(), old));
                 return true;
             }

@@ -11,6 +11,7 @@ import io.cleave.core.load.Heaviest;
 import io.cleave.core.load.Load;
 import io.cleave.core.load.NamedLoad;
 import io.cleave.core.log.LogEnds;
+import io.cleave.core.metrics.Timings;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Control.PartitionLoad;
 import io.cleave.core.ring.Address;
@@ -101,7 +102,8 @@ final class PaperCluster implements Candidate, Clock, LogEnds {
                 TopicMemory.ofHeap(4L << 30),
                 Control.Storage.UNKNOWN,
                 Incarnation.NONE,
-                0);
+                0,
+                Timings.UNKNOWN);
     }
 
     private static Table dealtTable() {

@@ -49,6 +49,8 @@ record ClusterHealth(
                 .withProblems(storeObstacle.stream().toList())
                 .withProblems(MemberHealth.problems(storeMembers))
                 .withProblems(HealthDiagnosis.ofSymptoms(symptoms))
+                .withProblems(HealthDiagnosis.causesOfSlowWrites(
+                        symptoms, views.overview().waits()))
                 .withProblems(ZoneDiagnosis.problems(status.nodes(), storeMembers));
     }
 }

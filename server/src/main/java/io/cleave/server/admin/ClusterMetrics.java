@@ -1,5 +1,6 @@
 package io.cleave.server.admin;
 
+import io.cleave.core.metrics.ClusterWaits;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
@@ -55,6 +56,7 @@ final class ClusterMetrics {
         samples.add(Metric.COORDINATORS_MISSING, health.symptoms().coordinatorsMissing());
         status.nodes().forEach(this::node);
         status.nodes().forEach(node -> symptoms(node.id(), health.symptoms().of(node.id())));
+        health.views().overview().waits().culprits().forEach(this::culprit);
         health.storeMembers().forEach(this::storeMember);
         health.copies().ifPresent(this::copies);
     }
@@ -120,6 +122,12 @@ final class ClusterMetrics {
     private void symptoms(int node, Control.Symptoms symptoms) {
         samples.add(Metric.NODE_UNREACHABLE_PEERS, symptoms.unreachableNodes().size(), node);
         samples.add(Metric.NODE_WRITES_SLOW, symptoms.slowWriteMs() > 0, node);
+    }
+
+    private void culprit(ClusterWaits.Culprit culprit) {
+        for (int node : culprit.nodes()) {
+            samples.add(Metric.NODE_SLOW, culprit.waitMicros() / 1e6, node, culprit.machine(), label(culprit.cause()));
+        }
     }
 
     private void storeMember(MemberHealth member) {

@@ -2,6 +2,7 @@ package io.cleave.server.admin;
 
 import io.cleave.core.coordinator.state.Overview;
 import io.cleave.core.log.DiskUsage;
+import io.cleave.core.metrics.ClusterWaits;
 import io.cleave.core.protocol.Control.Symptoms;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
@@ -165,6 +166,16 @@ final class HealthDiagnosis {
                             symptoms.coordinatorsHeard()));
         }
         return problems;
+    }
+
+    /** A slow machine is no problem while appends go round it. If they can't, the nodes that report slow writes may only be its victims. */
+    static List<String> causesOfSlowWrites(ClusterSymptoms symptoms, ClusterWaits waits) {
+        return reporting(symptoms, each -> each.slowWriteMs() > 0).isEmpty()
+                ? List.of()
+                : waits.culprits().stream()
+                        .limit(NAMED)
+                        .map(culprit -> culprit.describe() + ", which is a likely cause of the slow writes")
+                        .toList();
     }
 
     private static List<Integer> reporting(ClusterSymptoms symptoms, Predicate<Symptoms> condition) {

@@ -51,6 +51,7 @@ public final class Routes implements HttpService {
         LatencyApi latency = new LatencyApi(leaseHolder);
         json("GET /v1/latency", latency::samples);
         json("GET /v1/latency/recent", latency::recent);
+        json("GET /v1/waits", call -> leaseHolder.overviewFromMemory().waits());
         json("GET /v1/splits/{id}/latency", latency::ofSplit);
         json("GET /v1/copies", call -> leaseHolder.copies());
         json("GET /v1/policy", call -> views().policy());

@@ -251,7 +251,8 @@ final class Term implements AutoCloseable {
                 fence,
                 table.version(),
                 process.config().duration(Setting.NODE_TIMEOUT).toMillis(),
-                0);
+                0,
+                List.of());
         table.members().forEach(member -> send(member.info().peer(), notice));
     }
 

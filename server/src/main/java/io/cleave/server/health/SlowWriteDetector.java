@@ -16,7 +16,7 @@ final class SlowWriteDetector {
 
     /** Call it every second. */
     void sample(LatencyTotal writes) {
-        long newCount = writes.histogram().count();
+        long newCount = writes.count();
         double newSumSeconds = writes.sumSeconds();
         meanMs = newCount == count ? 0 : Math.round(1e3 * (newSumSeconds - sumSeconds) / (double) (newCount - count));
         slowSamples = meanMs >= SLOW_MS ? slowSamples + 1 : 0;

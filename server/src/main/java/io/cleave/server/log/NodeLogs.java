@@ -1,6 +1,7 @@
 package io.cleave.server.log;
 
 import io.cleave.core.log.Logs;
+import io.cleave.core.metrics.StageMeter;
 import io.cleave.core.protocol.ExpiryTrouble;
 import io.cleave.core.table.Incarnation;
 import io.cleave.server.metrics.Samples;
@@ -24,6 +25,9 @@ public interface NodeLogs extends AutoCloseable {
     default boolean diskHangs() {
         return false;
     }
+
+    /** Has the meter watch this node's own disk, if it has one. */
+    default void showDiskTo(StageMeter meter) {}
 
     /** Any thread may call it. */
     ExpiryTrouble expiryTrouble();

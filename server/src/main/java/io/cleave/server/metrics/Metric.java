@@ -29,6 +29,20 @@ public enum Metric {
             Source.NODE,
             Type.HISTOGRAM,
             "From an append's arrival at its owner to its acknowledgement, for each record. It leaves out the network and any wait in the client."),
+    APPEND_QUEUE_SECONDS(
+            Source.NODE,
+            Type.HISTOGRAM,
+            "The part of an append's latency before its log entry is cut, for each record."),
+    RELAY_WAIT_SECONDS(
+            Source.NODE,
+            Type.HISTOGRAM,
+            "How long a request stays on this node as a relay before it leaves for its owner."),
+    RELAY_ROUND_TRIP_SECONDS(
+            Source.NODE,
+            Type.HISTOGRAM,
+            "A round trip from this node to one of its relays, without any append's own wait."),
+    STALL_SECONDS(
+            Source.NODE, Type.GAUGE, "How long work has lately waited for the node's thread to be run, on average."),
     READ_LATENCY_SECONDS(
             Source.NODE,
             Type.HISTOGRAM,
@@ -37,6 +51,10 @@ public enum Metric {
             Source.NODE,
             Type.HISTOGRAM,
             "How long an entry of the node's log takes to become durable on enough disks."),
+    COPY_ROUND_TRIP_SECONDS(
+            Source.NODE,
+            Type.HISTOGRAM,
+            "From sending an entry of the node's log until one copy has synced it. Only the built-in engine has it."),
     HAND_OVER_LATENCY_SECONDS(
             Source.NODE,
             Type.HISTOGRAM,
@@ -164,6 +182,13 @@ public enum Metric {
             Type.GAUGE,
             "Whether the node's log writes have averaged 200 ms or more in each of the last 3 seconds.",
             "node"),
+    NODE_SLOW(
+            Source.LEASE_HOLDER,
+            Type.GAUGE,
+            "The wait in seconds that the node causes, and why: cpu, disk, network or silence. Nodes that only suffer from it have no value.",
+            "node",
+            "machine",
+            "cause"),
     NODE_DRAINING(Source.LEASE_HOLDER, Type.GAUGE, "Whether an operator is draining the node.", "node"),
     NODE_RING_VERSION(Source.LEASE_HOLDER, Type.GAUGE, "The ring that the node last reported using.", "node"),
     NODE_REFUSING_APPENDS(

@@ -42,6 +42,10 @@ final class NodeMonitor {
 
     void collect(Samples samples) {
         samples.add(Metric.APPEND_LATENCY_SECONDS, node.latencies().appends());
+        samples.add(Metric.RELAY_WAIT_SECONDS, node.latencies().relayWaits());
+        samples.add(Metric.RELAY_ROUND_TRIP_SECONDS, node.latencies().relayRoundTrips());
+        samples.add(Metric.APPEND_QUEUE_SECONDS, node.latencies().queue());
+        samples.add(Metric.STALL_SECONDS, node.stages().lastReported().stallMicros() / 1e6);
         samples.add(Metric.LOG_WRITE_LATENCY_SECONDS, node.latencies().logWrites());
         samples.add(Metric.HAND_OVER_LATENCY_SECONDS, node.latencies().handOvers());
         samples.add(Metric.LOG_STALLED_SECONDS, status.logStalledMs() / 1e3);

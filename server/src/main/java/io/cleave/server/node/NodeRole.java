@@ -123,6 +123,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
                 .withRelayAbove(relayAbove(config))
                 .withRelayBytes(Limits.ofThisMachine(config.flag(Setting.SMALL)).relayedRequestBytes());
         node = new Node(info, settings, environment);
+        logs.showDiskTo(node.stages());
         monitor = new NodeMonitor(node, gate);
         endOffsets = new EndOffsets(thread, process.peers(), process.tables()::current);
         groupLag = new GroupLagMonitor(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.state.FormatSupport;
 import io.cleave.core.coordinator.state.Overview;
+import io.cleave.core.metrics.ClusterWaits;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.ExpiryTrouble;
 import io.cleave.core.protocol.TurnedAway;
@@ -63,7 +64,8 @@ class ClusterHealthTest {
                 new Overview.Reasoning(List.of(), List.of()),
                 List.of(new FormatSupport(1, List.of(0, 1), List.of())),
                 0,
-                Overview.Expiry.UNHINDERED);
+                Overview.Expiry.UNHINDERED,
+                ClusterWaits.UNKNOWN);
         return new Views(overview).status().serving();
     }
 

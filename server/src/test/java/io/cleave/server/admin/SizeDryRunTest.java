@@ -8,6 +8,7 @@ import io.cleave.core.coordinator.Coordinator;
 import io.cleave.core.coordinator.state.CoordinatorSettings;
 import io.cleave.core.load.Heaviest;
 import io.cleave.core.log.DiskUsage;
+import io.cleave.core.metrics.Timings;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
@@ -211,6 +212,7 @@ class SizeDryRunTest {
                 TopicMemory.ofHeap(1L << 30),
                 new Control.Storage(disk, false, List.of()),
                 Incarnation.NONE,
-                0);
+                0,
+                Timings.UNKNOWN);
     }
 }

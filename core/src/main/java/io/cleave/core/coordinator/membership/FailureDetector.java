@@ -38,36 +38,7 @@ import org.jspecify.annotations.Nullable;
  * little longer. Where three zones are up, all the machines of one of them count as one.
  */
 public final class FailureDetector {
-    /** What is known of one live incarnation. */
-    private static final class Watch {
-        final Incarnation incarnation;
-        final String machine;
-        final Address peer;
-
-        /** Its zone if the cluster could do without that, and otherwise its machine. */
-        String domain = "";
-
-        long heardAt;
-        long logWorkedAt;
-        long writableAt = NEVER;
-        long restartedAt = NEVER;
-        long vanishedAt = NEVER;
-        long cutFromStoreAt = NEVER;
-        boolean leaving;
-
-        @Nullable
-        Heartbeat last;
-
-        Watch(Member member, long now) {
-            incarnation = member.incarnation();
-            machine = member.info().machine();
-            peer = member.info().peer();
-            heardAt = now;
-            logWorkedAt = now;
-        }
-    }
-
-    private static final long NEVER = Long.MIN_VALUE / 2;
+    private static final long NEVER = Watch.NEVER;
 
     /** How much of the timeout a vanished process is still given, to see whether it is the first of many. */
     private static final int VANISHED_SHARE_OF_TIMEOUT = 20;
@@ -78,6 +49,7 @@ public final class FailureDetector {
     private static final long SYMPTOMS_LAST_MS = 3000;
 
     public final SlowMachines slowMachines;
+    public final SlowNodes slowNodes;
     final GracePeriod grace;
 
     private final TermClock time;
@@ -109,6 +81,7 @@ public final class FailureDetector {
         grace = new GracePeriod(time, graceMs);
         machineHealth = new MachineHealth(time, timeoutMs);
         slowMachines = new SlowMachines(time, timeoutMs);
+        slowNodes = new SlowNodes(time, timeoutMs);
         follow(table);
         // The nodes have yet to learn where to send their heartbeats.
         grace.lastAtLeast(2 * timeoutMs);
@@ -198,6 +171,7 @@ public final class FailureDetector {
         watch.heardAt = time.now();
         watch.vanishedAt = NEVER;
         watch.last = heartbeat;
+        slowNodes.heard(heartbeat);
         if (heartbeat.writable() && watch.writableAt == NEVER) {
             watch.writableAt = time.now();
         }

@@ -1,6 +1,7 @@
 package io.cleave.core.coordinator.state;
 
 import io.cleave.core.load.Heaviest;
+import io.cleave.core.metrics.ClusterWaits;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
@@ -27,7 +28,8 @@ public record Overview(
         Reasoning policy,
         List<FormatSupport> formats,
         long falseSuspicions,
-        Expiry expiry) {
+        Expiry expiry,
+        ClusterWaits waits) {
     /** People are shown no more of {@code waitingFor} than this. */
     public static final int WAITS_NAMED = 8;
 

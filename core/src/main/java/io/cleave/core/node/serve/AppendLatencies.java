@@ -1,7 +1,7 @@
 package io.cleave.core.node.serve;
 
 import io.cleave.core.metrics.LatencyHistogram;
-import io.cleave.core.metrics.LatencyTotal;
+import io.cleave.core.metrics.NodeLatencies;
 import io.cleave.core.metrics.PartitionLatency;
 import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.OwnerState;
@@ -16,7 +16,7 @@ import java.util.Set;
 /** Measures how long each partition's appends take, from reaching this node to being acknowledged. */
 public final class AppendLatencies {
     private final OwnerState state;
-    private final LatencyTotal total;
+    private final NodeLatencies totals;
     private final List<PartitionLatency> unreported = new ArrayList<>();
 
     /** As they were at the last table, which the owner's state has already left behind when {@link #tableChanged} is called. */
@@ -25,8 +25,8 @@ public final class AppendLatencies {
     private Set<Long> splitting = Set.of();
     private long tableVersion;
 
-    public AppendLatencies(OwnerState state, LatencyTotal total) {
-        this.total = total;
+    public AppendLatencies(OwnerState state, NodeLatencies totals) {
+        this.totals = totals;
         this.state = state;
     }
 
@@ -46,7 +46,8 @@ public final class AppendLatencies {
                 }
             }
         }
-        total.record(nanos, records);
+        totals.appends().record(nanos, records);
+        totals.queue().record(Math.max(0, nanos - state.log.lastWriteNanos()), records);
     }
 
     /** Ends the interval of each partition that has gone, or whose split has opened or ended. */

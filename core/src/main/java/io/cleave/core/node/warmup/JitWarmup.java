@@ -5,6 +5,7 @@ import io.cleave.core.format.Format;
 import io.cleave.core.format.Formats;
 import io.cleave.core.log.Logs;
 import io.cleave.core.metrics.NodeLatencies;
+import io.cleave.core.metrics.Timings;
 import io.cleave.core.node.Owner;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.node.state.NodeEnvironment;
@@ -124,7 +125,7 @@ public final class JitWarmup implements Clock, Broker.Watcher {
         for (Owner owner : owners.values()) {
             owner.step();
             if (owner.hasNews()) {
-                carried(owner.heartbeat(0));
+                carried(owner.heartbeat(0, Timings.UNKNOWN));
             }
         }
         while (!pending.isEmpty()) {

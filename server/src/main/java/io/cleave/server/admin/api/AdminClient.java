@@ -3,11 +3,13 @@ package io.cleave.server.admin.api;
 import io.cleave.common.Credentials;
 import io.cleave.common.HostNames;
 import io.cleave.core.coordinator.request.Basis;
+import io.cleave.core.metrics.ClusterWaits;
 import io.cleave.core.metrics.LatencyHistory;
 import io.cleave.core.metrics.SplitLatency;
 import io.cleave.core.ring.Address;
 import io.cleave.server.log.retention.CopyReport;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -98,6 +100,18 @@ public final class AdminClient {
     /** One sample a second, oldest first. */
     public List<LatencyHistory.Sample> latencyAfter(long wallMillis) {
         return List.of(get("/v1/latency?after_ms=" + wallMillis, LatencyHistory.Sample[].class));
+    }
+
+    /** Nothing is known while the lease holder is of a version that doesn't measure them. */
+    public ClusterWaits waits() {
+        try {
+            return get("/v1/waits", ClusterWaits.class);
+        } catch (AdminException e) {
+            if (e.status() == HttpURLConnection.HTTP_NOT_FOUND) {
+                return ClusterWaits.UNKNOWN;
+            }
+            throw e;
+        }
     }
 
     public LatencyHistory.Recent recentLatency(int busiestPartitions) {

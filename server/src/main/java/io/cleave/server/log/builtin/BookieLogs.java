@@ -11,7 +11,6 @@ import io.cleave.core.log.RecordRequest;
 import io.cleave.core.log.RecordSink;
 import io.cleave.core.log.Remains;
 import io.cleave.core.log.SoundEntries;
-import io.cleave.core.metrics.LatencyTotal;
 import io.cleave.core.node.recovery.RemainsSearch;
 import io.cleave.core.protocol.ExpiryTrouble;
 import io.cleave.core.protocol.Network;
@@ -49,6 +48,7 @@ import io.cleave.server.log.builtin.wire.LogResources;
 import io.cleave.server.log.builtin.wire.ReservedMemory;
 import io.cleave.server.log.builtin.write.LogWriter;
 import io.cleave.server.log.builtin.write.RollPolicy;
+import io.cleave.server.log.builtin.write.WriteLatencies;
 import io.cleave.server.log.chain.ChainFollower;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.DiskReplacement;
@@ -93,7 +93,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     private final EntryReader reader;
     private final LogReads reads;
     private final LogCloser closer;
-    private final LatencyTotal writeLatency = new LatencyTotal();
+    private final WriteLatencies writes = new WriteLatencies();
     private final LogStarts starts;
     private final ReclaimedFronts reclaimed;
     private final WatchedChains everyChain;
@@ -156,7 +156,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
         RollPolicy policy =
                 new RollPolicy(Incarnation.ofLog(logId), config.number(Setting.FOUNDING_NODES), scheduler.newRandom());
         LogWriter writer =
-                new LogWriter(logId, listener, policy, tables, this::diskUsage, chains, writing, budget, writeLatency);
+                new LogWriter(logId, listener, policy, tables, this::diskUsage, chains, writing, budget, writes);
         writer.start();
         newestWriter = writer;
         return writer;
@@ -303,7 +303,6 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
 
     /** Readers who follow their topics to this node may be a few records behind, and those are in the source's log. */
     public synchronized void prepareForReaders(Table table) {
-
         int self = config.number(Setting.NODE_ID);
         Set<Long> sources = new HashSet<>();
         for (Split split : table.openSplits()) {
@@ -377,7 +376,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
 
     private CopyFiller pacedFiller() {
         return new CopyFiller(
-                reading, reader, new Pacer(repairBytesPerSecond(), writeLatency, scheduler.nanos()), scheduler);
+                reading, reader, new Pacer(repairBytesPerSecond(), writes.durable(), scheduler.nanos()), scheduler);
     }
 
     private long repairBacklog() {
@@ -397,6 +396,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     void collect(Samples samples) {
         Repairer repairing = repairer;
         Scrubber scrubbing = scrubber;
+        samples.add(Metric.COPY_ROUND_TRIP_SECONDS, writes.copies());
         samples.add(Metric.REPAIR_BACKLOG_ENTRIES, repairBacklog());
         samples.add(Metric.REPAIRED_BYTES_TOTAL, repairing == null ? 0 : repairing.bytesDone());
         samples.add(Metric.SCRUBBED_BYTES_TOTAL, scrubbing == null ? 0 : scrubbing.bytesDone());

@@ -2,6 +2,7 @@ package io.cleave.server.log.builtin;
 
 import io.cleave.core.Invariant;
 import io.cleave.core.log.Logs;
+import io.cleave.core.metrics.StageMeter;
 import io.cleave.core.protocol.ExpiryTrouble;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
@@ -146,6 +147,11 @@ public final class BuiltinEngine implements LogEngine {
         public void joined(Incarnation first) {
             bookie.stampCluster(identity.clusterId());
             bookie.admit(first.joinedAt());
+        }
+
+        @Override
+        public void showDiskTo(StageMeter meter) {
+            meter.watchDisk(bookie.syncLatency(), bookie::syncingFor);
         }
 
         @Override

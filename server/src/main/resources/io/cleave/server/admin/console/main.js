@@ -12,10 +12,11 @@ import { openPolicy, showPolicy } from './policy.js';
 import { keepFresh } from './refresh.js';
 import { showSplits } from './splits.js';
 import { LONGEST_MS } from './timeline.js';
+import { showWaits, UNKNOWN_WAITS } from './waits.js';
 
 const ROWS = 7;
 const GROUP_ROWS = 6;
-const FROM_STATUS = ['#health', '#figures', '#nodes', '#node dl', '#load', '#versions', '#disks'];
+const FROM_STATUS = ['#health', '#figures', '#nodes', '#node dl', '#load', '#versions', '#disks', '#waits'];
 
 /** The API ranks latencies by another measure of load than the partitions, so it is asked for more than are shown. */
 const WHOLE_RING = { path: `partitions?busiest=${ROWS}`, label: null, latencies: 10 * ROWS };
@@ -57,9 +58,11 @@ keepFresh(['#history'], () => 3000, async () => showHistory(await get(`history?l
 
 const refreshStatus = keepFresh(FROM_STATUS, () => 2000, async () => {
   try {
-    const [status, recent] = await Promise.all([get('status'), get('latency/recent?busiest=1')]);
+    const [status, recent, waits] =
+      await Promise.all([get('status'), get('latency/recent?busiest=1'), get('waits').catch(() => UNKNOWN_WAITS)]);
     showStatus(status, recent);
-    showNodes(status, recent);
+    showNodes(status, recent, waits);
+    showWaits(waits);
     showLoad(status.load);
   } catch (failure) {
     showVerdict('bad', 'No status', [failure.message]);

@@ -5,6 +5,7 @@ import { $, bar, bytes, counted, grouped, h, p99, show, table } from './dom.js';
 import { colour } from './heatmap.js';
 import { PARTS } from './load.js';
 import { latencyOf } from './panels.js';
+import { causeOf } from './waits.js';
 
 const VERSIONS_SHOWN = 4;
 const DISKS_SHOWN = 6;
@@ -17,8 +18,8 @@ const form = dialog.firstElementChild;
 let nodes = [];
 let openId;
 
-export function showNodes(status, latency) {
-  nodes = status.nodes.map(node => ({ ...node, latency: latencyOf(node, latency.nodes) }));
+export function showNodes(status, latency, waits) {
+  nodes = status.nodes.map(node => ({ ...node, latency: latencyOf(node, latency.nodes), cause: causeOf(node, waits) }));
   showTiles();
   showDisks();
   showVersions(nodes.filter(node => node.live), status.ring_version);
@@ -47,10 +48,10 @@ function showTiles() {
   const tile = node => {
     const state = stateOf(node);
     const rate = `${grouped(node.load.total)}/s`;
-    return h(`button.node.${state}`, {
+    return h(`button.node.${state}${node.cause ? '.slow' : ''}`, {
       'data-action': 'node',
       'data-id': node.id,
-      title: `node ${node.id} on ${node.machine}: ${state}, ${rate}, p99 ${p99(node.latency)}`,
+      title: `node ${node.id} on ${node.machine}: ${state}, ${rate}, p99 ${p99(node.latency)}${node.cause ? `; ${node.cause}` : ''}`,
       style: `--heat: ${colour(0.06 + 0.94 * node.load.total / peak)}`,
     }, roomy && [
       h('small', `node ${node.id}`),

@@ -17,6 +17,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
@@ -138,6 +139,10 @@ public final class BookieHost implements LocalBookie, AutoCloseable {
     @Override
     public DistrustingBookie bookie() {
         return bookie;
+    }
+
+    public Duration syncingFor() {
+        return store.syncingFor();
     }
 
     public boolean diskHangs() {

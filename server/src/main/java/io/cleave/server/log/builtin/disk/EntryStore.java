@@ -74,6 +74,10 @@ public final class EntryStore implements Entries, AutoCloseable {
         return syncer.hangs();
     }
 
+    public Duration syncingFor() {
+        return syncer.syncingFor();
+    }
+
     public LatencyTotal syncLatency() {
         return syncer.latency;
     }

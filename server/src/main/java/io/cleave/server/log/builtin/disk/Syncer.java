@@ -95,8 +95,13 @@ public final class Syncer implements AutoCloseable {
         return running && hangDetector.waited(nanos.getAsLong()).compareTo(FAILED_AFTER) < 0;
     }
 
+    /** How long the sync that is under way has taken. */
+    Duration syncingFor() {
+        return hangDetector.waited(nanos.getAsLong());
+    }
+
     boolean hangs() {
-        return hangDetector.waited(nanos.getAsLong()).compareTo(HANGS_AFTER) >= 0;
+        return syncingFor().compareTo(HANGS_AFTER) >= 0;
     }
 
     synchronized boolean offer(ByteBuf entry, Runnable whenStored) throws InterruptedException {

@@ -1,6 +1,7 @@
 package io.cleave.server.log.builtin.write;
 
 import io.cleave.core.log.Logs;
+import io.cleave.core.metrics.RoundTrip;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.wire.AddSender;
 import io.cleave.server.log.builtin.wire.EntryIds;
@@ -29,6 +30,7 @@ final class LedgerWriter {
     private static final long LAG_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final WriteQuorum quorum;
+    private final CopyTimes times;
     private final Tail tail;
     private final AddSender bookies;
     private final Envelope envelope;
@@ -54,6 +56,7 @@ final class LedgerWriter {
     /** @param storedLate hears of each node that stores an entry after this ledger was left */
     LedgerWriter(
             WriteQuorum quorum,
+            CopyTimes times,
             Table table,
             Tail tail,
             AddSender bookies,
@@ -63,6 +66,7 @@ final class LedgerWriter {
         this.fullDisks = fullDisks;
         this.storedLate = storedLate;
         this.quorum = quorum;
+        this.times = times;
         this.tail = tail;
         this.bookies = bookies;
         this.listener = listener;
@@ -76,6 +80,10 @@ final class LedgerWriter {
 
     WriteQuorum quorum() {
         return quorum;
+    }
+
+    List<RoundTrip> measureCopies(long now) {
+        return times.measure(now);
     }
 
     long bytes() {
@@ -114,7 +122,7 @@ final class LedgerWriter {
                 ReplicaWriter replica = quorum.replicas().get(place);
                 if (replica.next() == entry && maySend(replica, now)) {
                     replica.sent(bytes, now);
-                    add(quorum.ledger().copies().get(place).node(), replica, entry, request, bytes);
+                    add(place, entry, request, bytes, now);
                 }
             }
             request.release();
@@ -211,12 +219,17 @@ final class LedgerWriter {
         return first;
     }
 
-    private void add(int node, ReplicaWriter replica, long entry, ReferenceCounted request, int bytes) {
+    private void add(int place, long entry, ReferenceCounted request, int bytes, long sentAt) {
+        int node = quorum.nodeAt(place);
+        ReplicaWriter replica = quorum.replicas().get(place);
         request(node, entry, request, code -> {
+            long now = bookies.loop().nanos();
             if (code == Code.OK) {
-                stored(replica, entry, bytes);
+                times.stored(place, now - sentAt, now);
+                replica.stored(entry, bytes, now);
+                advance();
             } else {
-                replica.failed(bytes, bookies.loop().nanos());
+                replica.failed(bytes, now);
                 if (code == Code.WriteOnReadOnlyBookieException) {
                     noteDiskSpace(node, true);
                 }
@@ -253,8 +266,7 @@ final class LedgerWriter {
         followDiskSpace();
     }
 
-    private void stored(ReplicaWriter replica, long entry, int bytes) {
-        replica.stored(entry, bytes, bookies.loop().nanos());
+    private void advance() {
         if (quorum.durable() > durable) {
             durable = quorum.durable();
 

@@ -5,7 +5,7 @@ import io.cleave.core.Bugs;
 import io.cleave.core.Invariant;
 import io.cleave.core.log.DiskUsage;
 import io.cleave.core.log.Logs;
-import io.cleave.core.metrics.LatencyTotal;
+import io.cleave.core.metrics.RoundTrip;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.wire.AddSender;
@@ -55,6 +55,7 @@ public final class LogWriter implements Logs.Writer {
     private final LogResources budget;
     private final Tail tail;
     private final ChainRequests requests;
+    private final WriteLatencies latencies;
     private final LatencySampler sampler;
     private final Alarm nextTick;
     private @Nullable LedgerWriter current;
@@ -72,6 +73,7 @@ public final class LogWriter implements Logs.Writer {
     private long checkpointAskedPast;
     private boolean checking;
     private volatile List<Integer> laggingNodes = List.of();
+    private volatile List<RoundTrip> copyRoundTrips = List.of();
     private volatile long replayFrom;
 
     public LogWriter(
@@ -83,8 +85,9 @@ public final class LogWriter implements Logs.Writer {
             ChainStore chains,
             AddSender bookies,
             LogResources budget,
-            LatencyTotal latency) {
-        sampler = new LatencySampler(latency);
+            WriteLatencies latencies) {
+        this.latencies = latencies;
+        sampler = new LatencySampler(latencies.durable());
         this.logId = logId;
         this.listener = listener;
         this.policy = policy;
@@ -151,6 +154,11 @@ public final class LogWriter implements Logs.Writer {
     @Override
     public List<Integer> laggingNodes() {
         return laggingNodes;
+    }
+
+    @Override
+    public List<RoundTrip> copyRoundTrips() {
+        return copyRoundTrips;
     }
 
     /** Ends the ledger and asks for a checkpoint, after which the size limit may remove all that was written so far. */
@@ -234,6 +242,7 @@ public final class LogWriter implements Logs.Writer {
             return;
         }
         if (current != null) {
+            copyRoundTrips = current.measureCopies(now);
             watchDisks(current, now);
         }
         send();
@@ -327,8 +336,17 @@ public final class LogWriter implements Logs.Writer {
     private void switchTo(Ledger next) {
         Ledger ended = current == null ? null : current.stop();
         WriteQuorum quorum = new WriteQuorum(next.startingAt(ended == null ? 0 : ended.end()), budget.windowBytes());
+        CopyTimes times =
+                new CopyTimes(quorum, latencies.copies(), bookies.loop().nanos());
         current = new LedgerWriter(
-                quorum, tables.get(), tail, bookies, policy.fullDisks(), policy::storedLate, new Logs.Listener() {
+                quorum,
+                times,
+                tables.get(),
+                tail,
+                bookies,
+                policy.fullDisks(),
+                policy::storedLate,
+                new Logs.Listener() {
                     @Override
                     public void durable(long entries) {
                         sampler.durable(entries, bookies.loop().nanos());

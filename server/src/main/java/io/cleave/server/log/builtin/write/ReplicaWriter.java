@@ -57,7 +57,12 @@ final class ReplicaWriter {
     }
 
     boolean isStuck(long now) {
-        return !paused && waiting && now - waitingSince >= STUCK_NANOS;
+        return silenceNanos(now) >= STUCK_NANOS;
+    }
+
+    /** For how long it has had entries to store, and stored none. */
+    long silenceNanos(long now) {
+        return !paused && waiting ? now - waitingSince : 0;
     }
 
     long stuckForNanos(long now) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.log.DiskUsage;
 import io.cleave.core.log.Logs;
-import io.cleave.core.metrics.LatencyTotal;
 import io.cleave.core.table.Incarnation;
 import io.cleave.server.config.Config;
 import io.cleave.server.log.LogCluster;
@@ -45,7 +44,7 @@ class OutOfIdsTest {
                             cluster.chains,
                             cluster.newAddLinks(),
                             LogResources.of(new Config(Map.of("small", "true"))),
-                            new LatencyTotal())
+                            new WriteLatencies())
                     .start();
 
             eventually().until(() -> heard.contains("fenced"));

@@ -1,0 +1,161 @@
+package io.cleave.core.coordinator.membership;
+
+import io.cleave.core.coordinator.state.TermClock;
+import io.cleave.core.metrics.ClusterWaits;
+import io.cleave.core.metrics.ClusterWaits.Cause;
+import io.cleave.core.metrics.ClusterWaits.Culprit;
+import io.cleave.core.metrics.Timings;
+import io.cleave.core.protocol.Control;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Member;
+import io.cleave.core.table.NodeInfo;
+import io.cleave.core.table.Table;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** Which nodes cause waits at present, by what all have reported. Operators are shown them, and every node is told. */
+public final class SlowNodes {
+    private static final long JUDGE_EVERY_MS = 100;
+
+    /** So that the answer doesn't flap, a node stays slow until it has been under this much slowness for a while. */
+    private static final double STILL_SLOW = 0.6;
+
+    private static final long WELL_FOR_MS = 1000;
+
+    /** Only those who use a node can see that its network is slow, and they leave it. */
+    private static final long UNSEEN_FOR_MS = 10_000;
+
+    private record Heard(Timings timings, long at) {}
+
+    private record Spell(long since, long lastAt, Blame.Measure reason) {}
+
+    private final TermClock time;
+    private final long overdueMs;
+    private final Map<Incarnation, Heard> heard = new HashMap<>();
+    private Map<Incarnation, Spell> spells = Map.of();
+    private List<Integer> slow = List.of();
+    private ClusterWaits waits = ClusterWaits.UNKNOWN;
+    private long judgedAt;
+
+    SlowNodes(TermClock time, long timeoutMs) {
+        this.time = time;
+        overdueMs = 3 * Control.LookAt.heartbeatMsFor(timeoutMs) / 2;
+    }
+
+    void heard(Control.Heartbeat heartbeat) {
+        heard.put(heartbeat.from(), new Heard(heartbeat.timings(), time.now()));
+    }
+
+    /** Whether the node causes waits, or at least half of its machine's nodes do. */
+    public boolean isSlow(int node) {
+        return Collections.binarySearch(slow, node) >= 0;
+    }
+
+    /** All of which {@link #isSlow} is true, in order. */
+    public List<Integer> all() {
+        return slow;
+    }
+
+    public ClusterWaits waits() {
+        return waits;
+    }
+
+    public void tick(Table table) {
+        if (time.since(judgedAt) < JUDGE_EVERY_MS) {
+            return;
+        }
+        judgedAt = time.now();
+        heard.keySet().removeIf(node -> !table.isLive(node));
+        Map<Integer, Blame.Report> reports = new TreeMap<>();
+        heard.forEach((node, last) -> reports.put(
+                node.node(),
+                new Blame.Report(
+                        memberOf(node.node(), table).info(), last.timings(), time.since(last.at()) > overdueMs)));
+        Blame blame = new Blame(reports);
+        Map<Incarnation, Spell> lasting = new HashMap<>();
+        List<ClusterWaits.OfNode> nodes = new ArrayList<>();
+        reports.forEach((id, report) -> {
+            judge(memberOf(id, table).incarnation(), blame.on(report), blame.lagMicros(id) > 0, lasting);
+            nodes.add(new ClusterWaits.OfNode(
+                    id, report.node().machine(), report.timings().stages(), blame.lagMicros(id)));
+        });
+        spells = lasting;
+        waits = new ClusterWaits(blame.usual(), nameCulprits(table), nodes);
+    }
+
+    private void judge(Incarnation node, Blame.Verdict verdict, boolean isUsed, Map<Incarnation, Spell> lasting) {
+        Spell earlier = spells.get(node);
+        if (verdict.slowness() >= (earlier == null ? 1 : STILL_SLOW)) {
+            boolean isFading = earlier != null && verdict.slowness() < 1;
+            lasting.put(
+                    node,
+                    new Spell(
+                            earlier == null ? time.now() : earlier.since(),
+                            time.now(),
+                            isFading ? earlier.reason() : verdict.reason()));
+        } else if (earlier != null) {
+            boolean isUnseen = earlier.reason().cause() == Cause.NETWORK && !isUsed;
+            if (time.since(earlier.lastAt()) < (isUnseen ? UNSEEN_FOR_MS : WELL_FOR_MS)) {
+                lasting.put(node, earlier);
+            }
+        }
+    }
+
+    private List<Culprit> nameCulprits(Table table) {
+        if (spells.isEmpty()) {
+            slow = List.of();
+            return List.of();
+        }
+        Set<Integer> avoided = new TreeSet<>();
+        List<Culprit> culprits = new ArrayList<>();
+        Map<String, List<Member>> machines = table.members().stream()
+                .filter(Member::live)
+                .collect(Collectors.groupingBy(member -> member.info().machine(), TreeMap::new, Collectors.toList()));
+        machines.forEach((machine, members) -> {
+            List<Member> struck = members.stream()
+                    .filter(member -> spells.containsKey(member.incarnation()))
+                    .toList();
+            boolean whole = struck.size() > 1 ? 2 * struck.size() >= members.size() : struck.size() == members.size();
+            (whole ? members : struck).forEach(member -> avoided.add(member.id()));
+            struck.stream()
+                    .collect(Collectors.groupingBy(
+                            member -> spellOf(member).reason().cause(), TreeMap::new, Collectors.toList()))
+                    .forEach((cause, alike) -> culprits.add(culpritOf(alike, whole)));
+        });
+        slow = List.copyOf(avoided);
+        culprits.sort(Comparator.comparingLong(culprit -> culprit.usualMicros() - culprit.waitMicros()));
+        return culprits;
+    }
+
+    private Culprit culpritOf(List<Member> alike, boolean wholeMachine) {
+        NodeInfo first = alike.get(0).info();
+        List<Spell> theirs = alike.stream().map(this::spellOf).toList();
+        Blame.Measure worst = Collections.max(
+                theirs.stream().map(Spell::reason).toList(), Comparator.comparingLong(Blame.Measure::micros));
+        return new Culprit(
+                first.machine(),
+                alike.stream().map(Member::id).toList(),
+                wholeMachine,
+                worst.cause(),
+                worst.micros(),
+                worst.usualMicros(),
+                time.since(theirs.stream().mapToLong(Spell::since).min().orElseThrow()));
+    }
+
+    private Spell spellOf(Member member) {
+        return Objects.requireNonNull(spells.get(member.incarnation()));
+    }
+
+    private static Member memberOf(int node, Table table) {
+        return Objects.requireNonNull(table.member(node));
+    }
+}
