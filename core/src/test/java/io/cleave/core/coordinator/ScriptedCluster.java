@@ -91,6 +91,8 @@ final class ScriptedCluster implements Clock {
         long toldTimeoutMs;
         int warnings;
         int machineBusyPercent;
+        Timings timings = Timings.UNKNOWN;
+        List<Integer> toldSlow = List.of();
         List<HashRange> warnedOf = List.of();
         Incarnation following = Incarnation.NONE;
         TopicMemory memory = ROOMY;
@@ -413,7 +415,7 @@ final class ScriptedCluster implements Clock {
                 node.storage,
                 node.following,
                 node.machineBusyPercent,
-                Timings.UNKNOWN);
+                node.timings);
     }
 
     /** Once caught up, a destination keeps pulling what changes, for as long as it can reach the source. */
@@ -427,6 +429,7 @@ final class ScriptedCluster implements Clock {
             return;
         }
         if (message instanceof LookAt lookAt) {
+            nodes.get(to.port()).toldSlow = lookAt.slowNodes();
             nodes.get(to.port()).toldVersion = lookAt.version();
             nodes.get(to.port()).toldTimeoutMs = lookAt.nodeTimeoutMs();
         } else if (message instanceof Control.Suspected warning) {

@@ -99,6 +99,14 @@ paths:
           description: Idle nodes and partitions are left out, and the busiest come first.
           content: {application/json: {schema: {$ref: "#/components/schemas/RecentLatency"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/waits:
+    get:
+      summary: Where appends have waited in about the last second, and which machines are the cause
+      responses:
+        "200":
+          description: Nodes that only suffer from another's slowness are no culprits.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ClusterWaits"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/copies:
     get:
       summary: How well the logs are replicated, and what draining nodes still store
@@ -663,6 +671,38 @@ components:
         cluster: {$ref: "#/components/schemas/LatencySummary"}
         nodes: {type: array, items: {$ref: "#/components/schemas/LatencyEntry"}}
         partitions: {type: array, items: {$ref: "#/components/schemas/LatencyEntry"}}
+    Stages:
+      type: object
+      description: Means, each of which is 0 if it wasn't measured.
+      properties:
+        relay_micros: {type: integer, description: "on the node as a relay, until a request leaves for its owner"}
+        queue_micros: {type: integer, description: "from an append's arrival at its owner until its log entry is cut"}
+        log_write_micros: {type: integer, description: from then until the entry is durable}
+        sync_micros: {type: integer, description: "of the node's own disk"}
+        stall_micros: {type: integer, description: "how long any work waits for the node's thread to be run"}
+    Culprit:
+      type: object
+      properties:
+        machine: {type: string}
+        nodes: {type: array, items: {type: integer}}
+        whole_machine: {type: boolean, description: whether at least half of its nodes are slow}
+        cause: {enum: [CPU, DISK, NETWORK, SILENCE]}
+        wait_micros: {type: integer, description: "the worst of those nodes' times, by the measure that shows the cause"}
+        usual_micros: {type: integer, description: "the median node's, by that measure"}
+        for_ms: {type: integer}
+    NodeWaits:
+      type: object
+      properties:
+        id: {type: integer}
+        machine: {type: string}
+        stages: {$ref: "#/components/schemas/Stages"}
+        seen_micros: {type: integer, description: "how much longer others wait for it than for the quickest node that they use; 0 if nobody uses it"}
+    ClusterWaits:
+      type: object
+      properties:
+        usual: {$ref: "#/components/schemas/Stages"}
+        culprits: {type: array, items: {$ref: "#/components/schemas/Culprit"}, description: the worst first}
+        nodes: {type: array, items: {$ref: "#/components/schemas/NodeWaits"}}
     SplitLatency:
       type: object
       properties:

@@ -29,6 +29,9 @@ public final class Placement {
     /** For a single one, at a node that has begun to use its reserve. */
     private static final double MARGIN_FOR_ONE_GUESS = 1.5;
 
+    /** In halves of a child's weight, beyond what a machine without spare CPU costs. */
+    private static final int COST_OF_SLOWNESS = 3;
+
     /** For about so long after a node has joined, its JVM is still compiling. */
     private static final long COLD_MS = 30_000;
 
@@ -140,6 +143,7 @@ public final class Placement {
      * since nodes on one machine share its disks and its network. So is sparing a follower, which would have to be replaced.
      * An idle machine is worth as much again, against one with no CPU to spare: a destination takes on thousands of appends a
      * second at once, and they wait whenever its threads wait for a core. A node whose code has been compiled is worth the child's whole weight.
+     * One that causes waits is chosen only if each other node carries about twice that weight more.
      */
     public Optional<Member> destination(Member source, List<Member> siblings, double weight, long bytes) {
         Set<String> taken = Stream.concat(Stream.of(source), siblings.stream())
@@ -150,6 +154,7 @@ public final class Placement {
                         + weight
                                 / 2
                                 * (busyShareOf(member)
+                                        + (isSlow(member) ? COST_OF_SLOWNESS : 0)
                                         + (hasJustStarted(member) ? 2 : 0)
                                         + (taken.contains(member.info().machine()) || isFollower(member) ? 1 : 0))));
         chosen.ifPresent(member -> give(member, weight, bytes));
@@ -181,8 +186,14 @@ public final class Placement {
         return !failureDetector.followedBy(member.incarnation()).equals(Incarnation.NONE);
     }
 
+    /** Whether it causes waits at present. */
+    public boolean isSlow(Member member) {
+        return failureDetector.slowNodes.isSlow(member.id());
+    }
+
+    /** A node that causes waits has nothing to spare, whatever its machine's counters say. */
     private double busyShareOf(Member member) {
-        return failureDetector.machineBusyOf(member.incarnation());
+        return isSlow(member) ? 1 : failureDetector.machineBusyOf(member.incarnation());
     }
 
     private long heapBytesOf(Member member) {
