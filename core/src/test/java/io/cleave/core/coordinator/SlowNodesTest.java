@@ -3,11 +3,11 @@ package io.cleave.core.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.ScriptedCluster.Actor;
-import io.cleave.core.table.FormatLevel;
 import io.cleave.core.metrics.RoundTrip;
 import io.cleave.core.metrics.Stages;
 import io.cleave.core.metrics.Timings;
 import io.cleave.core.ring.Address;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Partition;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -109,7 +109,8 @@ class SlowNodesTest {
         Partition hot = cluster.ownedBy(0).get(0);
         cluster.heat.put(hot.id(), 40_000.0);
         IntStream.range(2, 8).forEach(node -> stall[node] = 9 * MS);
-        IntStream.range(8, NODES).forEach(node -> cluster.heat.put(cluster.ownedBy(node).get(0).id(), 2000.0));
+        IntStream.range(8, NODES)
+                .forEach(node -> cluster.heat.put(cluster.ownedBy(node).get(0).id(), 2000.0));
         culpritsAfter(1500);
 
         assertThat(cluster.split(hot.id()).moving())
