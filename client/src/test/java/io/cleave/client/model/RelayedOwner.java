@@ -109,7 +109,7 @@ public final class RelayedOwner {
                 message.requests().stream().map(relayed::remove).toList();
         List<Appended> results = Collections.nCopies(message.appends().size(), Appended.without(Outcome.OK));
         var answers =
-                new Relayed.Answers(message.sender(), message.sequence(), results, List.of(), Relayed.Advice.DIRECT);
+                new Relayed.Answers(message.sender(), message.sequence(), results, List.of(), Relayed.Advice.DIRECT, 0);
         serve(exchanges, () -> {
             if (!frozen.contains(relay)) {
                 Objects.requireNonNull(relays.get(relay)).receive(answers);

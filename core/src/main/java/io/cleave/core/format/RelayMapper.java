@@ -66,6 +66,7 @@ final class RelayMapper {
         return (namesOlderRoutes ? proto : proto.clearRouteVersions())
                 .setSender(message.sender())
                 .setSequence(message.sequence())
+.setEchoNanos(message.echoNanos())
                 .setRequests(UnsafeByteOperations.unsafeWrap(out.view()))
                 .setChecksum(checksumOf(out.view()))
                 .setMirrored(UnsafeByteOperations.unsafeWrap(mirrored.toByteArray()))
@@ -90,7 +91,7 @@ final class RelayMapper {
             Append marked = mirrored.get(place[0]) ? append.mirrored() : append;
             return keyed.get(place[0]++) ? marked.withKeys() : marked;
         }));
-        return new Relayed.Requests(proto.getSender(), proto.getSequence(), requests);
+        return new Relayed.Requests(proto.getSender(), proto.getSequence(), requests, proto.getEchoNanos());
     }
 
     private static int checksumOf(ByteBuffer bytes) {
@@ -146,6 +147,7 @@ final class RelayMapper {
         var proto = RelayProto.RelayedAnswers.newBuilder()
                 .setSender(answers.sender())
                 .setSequence(answers.sequence())
+.setSentAtNanos(answers.sentAtNanos())
                 .addAllRings(map(answers.rings(), RingMapper::toProto))
                 .setAdvice(RelayProto.RelayAdvice.newBuilder()
                         .addAllRelays(answers.advice().relays())
@@ -195,7 +197,8 @@ final class RelayMapper {
                 new Relayed.Advice(
                         List.copyOf(proto.getAdvice().getRelaysList()),
                         fromProto(proto.getAdvice().getTicket()),
-                        map(proto.getAdvice().getDestinationsList(), RelayMapper::fromProto)));
+                        map(proto.getAdvice().getDestinationsList(), RelayMapper::fromProto)),
+proto.getSentAtNanos());
     }
 
     private static RelayProto.RelayTicket toProto(Relayed.Ticket ticket) {

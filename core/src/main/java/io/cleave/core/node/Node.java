@@ -98,7 +98,7 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         catchUp = new RingFetcher(environment);
         stages = new StageMeter(latencies, environment.clock());
         run = environment.random().nextLong();
-        advisor = new RelayAdvisor(settings.relayAbove(), environment.clock().nanos());
+        advisor = new RelayAdvisor(settings.relayAbove(), environment.clock().nanos(), latencies.relayRoundTrips());
         relaySender = new RelaySender(
                 environment.network(), environment.clock(), run, settings.relayBytes(), latencies.relayWaits());
         relayReceiver = new RelayReceiver(environment.network(), environment.clock(), this);
@@ -222,6 +222,10 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         Owner current = owner();
         if (message instanceof Control.LookAt look && acceptsFence(from, look.fence())) {
             heardFromCoordinatorNanos = environment.clock().nanos();
+            advisor.avoid(look.slowNodes());
+            if (current != null) {
+                current.state.log.avoid(look.slowNodes());
+            }
             heartbeatNanos = TimeUnit.MILLISECONDS.toNanos(Control.LookAt.heartbeatMsFor(look.nodeTimeoutMs()));
             advisor.setMeanAppends(look.meanAppends());
             if (look.version() > table.version()) {
@@ -255,7 +259,7 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
             current.receive(from, handover);
         } else if (message instanceof Relayed.Requests requests) {
             if (current != null) {
-                advisor.relayHeard(requests, environment.clock().nanos(), table, current.state.self);
+                advisor.relayHeard(from, requests, environment.clock().nanos(), table, current.state.self);
                 current.state.topics.prefetch(requests.appends());
             }
             relayReceiver.receive(from, requests);
@@ -469,7 +473,7 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         Address coordinator = table.leader().peer();
         feedTrouble = current == null ? "" : current.deliveryTrouble();
         if (current != null) {
-            Timings timings = stages.report(current.state.log.copyRoundTrips(), List.of());
+            Timings timings = stages.report(current.state.log.copyRoundTrips(), advisor.roundTrips(environment.clock().nanos()));
             environment.network().send(coordinator, current.heartbeat(machineBusyPercent, timings));
             current.sweeps.report();
             if (leaving) {

@@ -40,8 +40,14 @@ public sealed interface Relayed extends Message {
     /**
      * @param sender a random number for this run of the relay's process
      * @param sequence rises with each message of that sender
+     * @param echoNanos the {@link Answers#sentAtNanos} of an earlier answer plus the time since the relay read that, or 0. The
+     *     owner's clock is ahead of it by a round trip.
      */
-    record Requests(long sender, long sequence, List<Request> requests) implements Relayed {
+    record Requests(long sender, long sequence, List<Request> requests, long echoNanos) implements Relayed {
+        public Requests(long sender, long sequence, List<Request> requests) {
+            this(sender, sequence, requests, 0);
+        }
+
         public List<Append> appends() {
             List<Append> all = new ArrayList<>(requests.size());
             requests.forEach(request -> all.addAll(request.appends()));
@@ -52,7 +58,8 @@ public sealed interface Relayed extends Message {
     /**
      * @param results one for each append of each request, in order
      * @param rings for the clients that were refused and have an older ring than the owner's, one for each such version
+     * @param sentAtNanos by the owner's clock, or 0
      */
-    record Answers(long sender, long sequence, List<Appended> results, List<RingUpdate> rings, Advice advice)
+    record Answers(long sender, long sequence, List<Appended> results, List<RingUpdate> rings, Advice advice, long sentAtNanos)
             implements Relayed {}
 }

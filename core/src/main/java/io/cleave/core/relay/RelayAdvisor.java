@@ -1,5 +1,8 @@
 package io.cleave.core.relay;
 
+import io.cleave.core.ring.Address;
+import io.cleave.core.metrics.RoundTrip;
+import io.cleave.core.metrics.LatencyTotal;
 import io.cleave.core.protocol.Relayed;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Incarnation;
@@ -53,6 +56,7 @@ public final class RelayAdvisor {
     private final RateThreshold ofRequests = new RateThreshold();
     private final RateThreshold ofRecords = new RateThreshold();
     private final Map<Incarnation, Destination> destinations = new LinkedHashMap<>();
+    private final RelayTimes times;
     private final long[] writers = new long[MAX_SAMPLES];
     private final long[] hashes = new long[MAX_SAMPLES];
     private int sampled;
@@ -64,11 +68,20 @@ public final class RelayAdvisor {
     private long busyUntilNanos;
     private boolean busy;
     private long relaysOfVersion = -1;
+    private long relaysOfChanges;
     private List<Integer> relays = List.of();
     private Relayed.Advice advice = Relayed.Advice.DIRECT;
 
-    /** @param relayAbove clients' requests a second; 0 is never */
     public RelayAdvisor(int relayAbove, long nowNanos) {
+        this(relayAbove, nowNanos, new LatencyTotal());
+    }
+
+    /**
+     * @param relayAbove clients' requests a second; 0 is never
+     * @param roundTrips is told how long those to the relays take
+     */
+    public RelayAdvisor(int relayAbove, long nowNanos, LatencyTotal roundTrips) {
+        times = new RelayTimes(roundTrips);
         this.relayAbove = relayAbove;
         periodStartNanos = nowNanos;
         busyUntilNanos = nowNanos - 2 * COOLDOWN_NANOS;
@@ -77,6 +90,15 @@ public final class RelayAdvisor {
     /** @param perSecond of all the cluster's nodes */
     public void setMeanAppends(long perSecond) {
         meanAppends = perSecond;
+    }
+
+    /** The nodes that the lease holder says are slow. */
+    public void avoid(List<Integer> slowNodes) {
+        times.avoid(slowNodes);
+    }
+
+    public List<RoundTrip> roundTrips(long nowNanos) {
+        return times.roundTrips(nowNanos);
     }
 
     public Relayed.Advice advice() {
@@ -110,7 +132,8 @@ public final class RelayAdvisor {
     }
 
     /** Relayed appends that this node never asked for have followed their topics from a hot source. */
-    public void relayHeard(Relayed.Requests message, long nowNanos, Table table, Incarnation self) {
+    public void relayHeard(Address from, Relayed.Requests message, long nowNanos, Table table, Incarnation self) {
+        times.heard(from, message.echoNanos(), nowNanos);
         if (!busy && relayAbove > 0 && nowNanos - busyUntilNanos > COOLDOWN_NANOS) {
             // This node's own few appends lie in other ranges, and would outvote the first message's.
             sampled = 0;
@@ -139,6 +162,9 @@ public final class RelayAdvisor {
         }
         busy &= nowNanos - busyUntilNanos < 0;
         destinations.values().removeIf(destination -> nowNanos - destination.heardAtNanos() > COOLDOWN_NANOS);
+        if (busy) {
+            times.judge(nowNanos);
+        }
         advise(nowNanos, table, self);
         periodStartNanos = nowNanos;
         requests = 0;
@@ -157,9 +183,14 @@ public final class RelayAdvisor {
     }
 
     private void advise(long nowNanos, Table table, Incarnation self) {
-        if (busy && (relays.size() < MAX_RELAYS ? relaysOfVersion != table.version() : !areUsable(table))) {
+        boolean hasNews = relaysOfVersion != table.version() || relaysOfChanges != times.changes();
+        if (busy && hasNews) {
             relaysOfVersion = table.version();
-            relays = choose(table, self);
+            relaysOfChanges = times.changes();
+            if (relays.size() < MAX_RELAYS || !areSound(table)) {
+                relays = choose(table, self);
+                times.follow(relays, table, nowNanos);
+            }
         }
         advice = busy && relays.size() >= MIN_RELAYS
                 ? new Relayed.Advice(
@@ -169,8 +200,8 @@ public final class RelayAdvisor {
                 : Relayed.Advice.DIRECT;
     }
 
-    private boolean areUsable(Table table) {
-        return relays.stream().allMatch(relay -> isUsable(table.member(relay)));
+    private boolean areSound(Table table) {
+        return relays.stream().map(table::member).allMatch(member -> member != null && isUsable(member) && !times.isSlow(member));
     }
 
     private boolean hasManyWriters() {
@@ -193,7 +224,7 @@ public final class RelayAdvisor {
     /**
      * Nodes on other machines, and on as many of those as there are. Their order depends on the seeded range that the heat
      * is in. So a split's children and an heir name the relays that are already connected and warm, while unrelated hot
-     * owners seldom share any.
+     * owners seldom share any. Slow ones are left out, unless the rest are so few that they would become slow too.
      */
     private List<Integer> choose(Table table, Incarnation self) {
         String ownMachine =
@@ -204,10 +235,12 @@ public final class RelayAdvisor {
                 ranked.put(new SplittableRandom((long) hotRange << 32 | member.id()).nextLong(), member);
             }
         }
+        List<Member> quick = ranked.values().stream().filter(member -> !times.isSlow(member)).toList();
+        boolean areEnough = quick.size() >= Math.max(MIN_RELAYS, Math.min(MAX_RELAYS, ranked.size()) / 2);
         Set<String> machines = new HashSet<>();
         Set<Integer> chosen = new LinkedHashSet<>();
         for (boolean onNewMachine : List.of(true, false)) {
-            for (Member member : ranked.values()) {
+            for (Member member : areEnough ? quick : ranked.values()) {
                 if (chosen.size() < MAX_RELAYS && (machines.add(member.info().machine()) || !onNewMachine)) {
                     chosen.add(member.id());
                 }
@@ -216,7 +249,7 @@ public final class RelayAdvisor {
         return List.copyOf(chosen);
     }
 
-    private static boolean isUsable(@Nullable Member member) {
-        return member != null && member.live() && !member.draining();
+    private static boolean isUsable(Member member) {
+        return member.live() && !member.draining();
     }
 }

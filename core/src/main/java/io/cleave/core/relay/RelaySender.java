@@ -52,6 +52,8 @@ public final class RelaySender {
     /** What the relay spends on a request besides its batches. */
     private static final int REQUEST_OVERHEAD_BYTES = 1024;
 
+    private static final long NO_ANSWER = Long.MAX_VALUE;
+
     private record Pending(Relayed.Request request, Consumer<Relaying.Answer> answer) {}
 
     /** Requests that travel in one message. */
@@ -70,11 +72,19 @@ public final class RelaySender {
         final Deque<Bundle> unsent = new ArrayDeque<>();
         final NavigableMap<Long, Bundle> unansweredBySequence = new TreeMap<>();
         long nextMessageAtNanos;
+        long answeredAtNanos;
         long overdueAtNanos;
+
+        /** The owner's clock less this one, by the slowest of the answers that have been read since the last message left. */
+        long clockAheadNanos = NO_ANSWER;
 
         Line(Address owner, long nowNanos) {
             this.owner = owner;
             nextMessageAtNanos = nowNanos;
+        }
+
+        boolean hasEcho(long nowNanos) {
+            return clockAheadNanos != NO_ANSWER && nowNanos - answeredAtNanos < TIMEOUT_NANOS;
         }
 
         boolean canSend() {
@@ -170,7 +180,7 @@ public final class RelaySender {
             }
             if (!line.unansweredBySequence.isEmpty()) {
                 wakeAt = Math.min(wakeAt, line.overdueAtNanos);
-            } else if (line.nextMessageAtNanos <= now) {
+            } else if (line.nextMessageAtNanos <= now && !line.hasEcho(now)) {
                 each.remove();
             }
         }
@@ -195,7 +205,9 @@ public final class RelaySender {
                     new Relayed.Requests(
                             sender,
                             sequence,
-                            bundle.pending.stream().map(Pending::request).toList()));
+                            bundle.pending.stream().map(Pending::request).toList(),
+                            line.clockAheadNanos == NO_ANSWER ? 0 : now + line.clockAheadNanos));
+            line.clockAheadNanos = NO_ANSWER;
         }
     }
 
@@ -214,8 +226,12 @@ public final class RelaySender {
         for (Line line : lines.values()) {
             Bundle bundle = line.unansweredBySequence.get(answers.sequence());
             if (bundle != null && answers.results().size() == appendsIn(bundle)) {
+                long now = clock.nanos();
+                if (answers.sentAtNanos() != 0) {
+                    line.clockAheadNanos = Math.min(line.clockAheadNanos, answers.sentAtNanos() - now);
+                    line.answeredAtNanos = now;
+                }
                 if (answers.sequence() == line.unansweredBySequence.firstKey()) {
-                    long now = clock.nanos();
                     long grace = line.unansweredBySequence.size() < MAX_UNANSWERED_MESSAGES
                             ? 0
                             : ROUND_TRIPS_OF_GRACE * (now - bundle.sentAtNanos);

@@ -88,7 +88,7 @@ public final class RelayWarmup implements Clock, RelayReceiver.Owner {
         while (!inFlight.isEmpty()) {
             Message message = inFlight.remove();
             if (message instanceof Relayed.Requests requests) {
-                advisor.relayHeard(requests, nanos, table, owner);
+                advisor.relayHeard(address, requests, nanos, table, owner);
                 advisor.destinationHeard(owner, nanos, nanos);
                 receiver.receive(address, requests);
             } else {

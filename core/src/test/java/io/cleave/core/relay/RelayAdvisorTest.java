@@ -2,6 +2,10 @@ package io.cleave.core.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
+import java.util.function.IntUnaryOperator;
+import java.util.Objects;
+import io.cleave.core.ring.Address;
 import io.cleave.core.protocol.Relayed;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Table;
@@ -53,7 +57,7 @@ class RelayAdvisorTest {
             destination.count(List.of(append(Long.MIN_VALUE, i)));
         }
         Relayed.Request followed = new Relayed.Request(1, new Relayed.Ticket(SELF.logId(), 0), List.of(append(1, 0)));
-        destination.relayHeard(new Relayed.Requests(1, 1, List.of(followed)), 0, table, SELF);
+        destination.relayHeard(new Address("relay", 1), new Relayed.Requests(1, 1, List.of(followed)), 0, table, SELF);
 
         assertThat(destination.advice().relays()).isEqualTo(relaysFor(1000, 45_000, 1));
     }
@@ -84,6 +88,64 @@ class RelayAdvisorTest {
 
         advisor.tick(8_000_000_000L, table, SELF);
         assertThat(advisor.advice().relays()).isEmpty();
+    }
+
+    @Test
+    void aRelayThatStallsIsReplacedWithinAFifthOfASecondAndTheOthersStay() {
+        HotOwner owner = new HotOwner();
+        List<Integer> before = owner.relaysAfter(500, relay -> 1);
+        int starved = before.get(3);
+
+        List<Integer> after = owner.relaysAfter(200, relay -> relay == starved ? 25 : 1);
+
+        assertThat(after).hasSize(12).doesNotContain(starved).containsAll(before.subList(4, 12));
+        assertThat(owner.relaysAfter(10_000, relay -> 1)).isEqualTo(after);
+    }
+
+    @Test
+    void anOwnerThatIsSlowItselfKeepsItsRelays() {
+        HotOwner owner = new HotOwner();
+        List<Integer> before = owner.relaysAfter(500, relay -> 1);
+
+        assertThat(owner.relaysAfter(2000, relay -> 40 + relay % 10)).isEqualTo(before);
+    }
+
+    @Test
+    void nodesThatTheLeaseHolderFindsSlowAreLeftOutUnlessTooFewRemain() {
+        HotOwner owner = new HotOwner();
+        List<Integer> before = owner.relaysAfter(500, relay -> 1);
+
+        owner.advisor.avoid(before);
+        assertThat(owner.relaysAfter(50, relay -> 1)).hasSize(12).doesNotContainAnyElementsOf(before);
+
+        owner.advisor.avoid(IntStream.range(3, 64).boxed().toList());
+        assertThat(owner.relaysAfter(50, relay -> 1)).isEqualTo(before);
+    }
+
+    /** Each of its relays sends a message whenever the last has made its round trip. */
+    private static final class HotOwner {
+        final Table table = RelayWarmup.seededTable();
+        final RelayAdvisor advisor = new RelayAdvisor(10_000, 0);
+        long millis;
+
+        List<Integer> relaysAfter(long duration, IntUnaryOperator roundTripMillis) {
+            for (long end = millis + duration; millis < end; ) {
+                long now = ++millis * 1_000_000;
+                for (int i = 0; i < 45; i++) {
+                    advisor.count(List.of(append(1, (int) (45 * millis + i) % 1000)));
+                }
+                for (int relay : advisor.advice().relays()) {
+                    long trip = roundTripMillis.applyAsInt(relay);
+                    if (millis % trip == 0) {
+                        var message = new Relayed.Requests(relay, millis, List.of(), now - trip * 1_000_000);
+                        Address from = Objects.requireNonNull(table.member(relay)).info().peer();
+                        advisor.relayHeard(from, message, now, table, SELF);
+                    }
+                }
+                advisor.tick(now, table, SELF);
+            }
+            return advisor.advice().relays();
+        }
     }
 
     private static Append append(long hash, int writer) {

@@ -137,7 +137,7 @@ class RelaySenderTest implements Clock {
                     sent.get(message).sequence(),
                     List.of(new Appended(Outcome.OK, message)),
                     List.of(),
-                    Relayed.Advice.DIRECT));
+                    Relayed.Advice.DIRECT, 0));
         }
     }
 

@@ -18,12 +18,16 @@ public record LedgerLimits(long maxBytes, long maxNanos, long maxNanosWithHole) 
     private static final int LEDGERS_PER_SIZE_GRAIN = 2;
 
     public static LedgerLimits of(Retention retention, int ledgersInChain) {
-        long factor = 1L << (ledgersInChain / LEDGERS_PER_DOUBLING);
+        long factor = factorFor(ledgersInChain);
         return new LedgerLimits(
                 factor * Math.min(USUAL_BYTES, retention.grainBytes() / LEDGERS_PER_SIZE_GRAIN),
                 Math.min(
                         factor * retention.grain().toNanos(),
                         retention.longestGrain().toNanos()),
                 factor * USUAL_NANOS_WITH_HOLE);
+    }
+
+    static long factorFor(int ledgersInChain) {
+        return 1L << (ledgersInChain / LEDGERS_PER_DOUBLING);
     }
 }

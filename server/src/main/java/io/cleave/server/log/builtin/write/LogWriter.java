@@ -161,6 +161,11 @@ public final class LogWriter implements Logs.Writer {
         return copyRoundTrips;
     }
 
+    @Override
+    public void avoid(List<Integer> slowNodes) {
+        policy.slowCopies().avoid(slowNodes);
+    }
+
     /** Ends the ledger and asks for a checkpoint, after which the size limit may remove all that was written so far. */
     public void endGrain(long maxCheckpointBytes) {
         bookies.loop().execute(policy::endLedger);
@@ -243,6 +248,7 @@ public final class LogWriter implements Logs.Writer {
         }
         if (current != null) {
             copyRoundTrips = current.measureCopies(now);
+            policy.measured(copyRoundTrips, now);
             watchDisks(current, now);
         }
         send();
@@ -364,6 +370,7 @@ public final class LogWriter implements Logs.Writer {
                     }
                 });
         laggingNodes = List.of();
+        policy.slowCopies().ledgerBegan();
         current.followDiskSpace();
         current.send();
         if (ended == null) {

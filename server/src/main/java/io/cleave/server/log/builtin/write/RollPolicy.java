@@ -1,5 +1,6 @@
 package io.cleave.server.log.builtin.write;
 
+import io.cleave.core.metrics.RoundTrip;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
@@ -36,8 +37,6 @@ public final class RollPolicy {
     /** By then the coordinator has evicted the nodes that stayed away after a full restart. */
     private static final long YOUNG_NANOS = TimeUnit.SECONDS.toNanos(90);
 
-    private static final Comparator<Member> NO_PREFERENCE = Comparator.comparingInt(member -> 0);
-
     record Roll(Ledger next, String reason) {}
 
     private final Incarnation writer;
@@ -45,6 +44,8 @@ public final class RollPolicy {
 
     private final Random random;
     private final StuckBookies stuckLately = new StuckBookies();
+    private final SlowCopies slowCopies = new SlowCopies();
+    private final Comparator<Member> slowLast = Comparator.comparing(member -> slowCopies.isShunned(member.id()));
     private final StandbyChoice standby = new StandbyChoice();
     private final FullDisks fullDisks;
     private final RecentPeak slowness = new RecentPeak();
@@ -76,6 +77,15 @@ public final class RollPolicy {
         lookedAt = now;
     }
 
+    /** How long the present ledger's bookies have lately taken. */
+    void measured(List<RoundTrip> copies, long now) {
+        slowCopies.measured(copies, ledgersInChain, now);
+    }
+
+    SlowCopies slowCopies() {
+        return slowCopies;
+    }
+
     FullDisks fullDisks() {
         return fullDisks;
     }
@@ -105,7 +115,7 @@ public final class RollPolicy {
         }
         return roll(
                 table,
-                choose(table, new Placement(table, node -> Placement.Health.FINE), NO_PREFERENCE),
+                choose(table, new Placement(table, node -> Placement.Health.FINE), slowLast),
                 "the log is new");
     }
 
@@ -121,13 +131,14 @@ public final class RollPolicy {
         Optional<String> need = needToEnd(table, current, bytes, ageNanos, now);
         Member self = Objects.requireNonNull(table.member(writer.node()));
         int cost = placement.cost(ensemble, self);
-        if (need.isEmpty() && cost == 0) {
-            return Optional.empty();
+        Optional<List<Integer>> better = need.isEmpty() && cost == 0
+                ? Optional.empty()
+                : Optional.of(choose(table, placement, stuck.isEmpty() ? slowLast : likelyToAnswer(current).thenComparing(slowLast)));
+        if (better.isEmpty() || (need.isEmpty() && placement.cost(better.get(), self) >= cost)) {
+            return leave(slowCopies.toLeave(bytes, ageNanos, now), table, current, placement);
         }
-        List<Integer> best = choose(table, placement, stuck.isEmpty() ? NO_PREFERENCE : likelyToAnswer(current));
-        if (need.isEmpty() && placement.cost(best, self) >= cost) {
-            return Optional.empty();
-        }
+        List<Integer> best = better.get();
+        slowCopies.rolled(false);
         if (ensemble.stream().anyMatch(stuckLately::contains)) {
             troubledAt = now;
             timeoutNanos = Math.min(MAX_TIMEOUT_NANOS, 2 * timeoutNanos);
@@ -136,6 +147,22 @@ public final class RollPolicy {
                 table,
                 best,
                 need.orElse(stuck.isEmpty() ? "there are better bookies" : "nodes " + stuck + " don't keep up"));
+    }
+
+    /** Speed only chooses among the ensembles that are as safe as the present one. */
+    private Optional<Roll> leave(Set<Integer> slow, Table table, WriteQuorum current, Placement placement) {
+        if (slow.isEmpty()) {
+            return Optional.empty();
+        }
+        Member self = Objects.requireNonNull(table.member(writer.node()));
+        List<Integer> ensemble = current.ledger().nodes();
+        List<Integer> quicker = choose(table, placement, slowLast.thenComparing(likelyToAnswer(current)));
+        if (quicker.stream().filter(slowCopies::isShunned).count() >= slow.size()
+                || placement.cost(quicker, self) > placement.cost(ensemble, self)) {
+            return Optional.empty();
+        }
+        slowCopies.rolled(true);
+        return roll(table, quicker, "nodes " + slow + " are slow");
     }
 
     /**

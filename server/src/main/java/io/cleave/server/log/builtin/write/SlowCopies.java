@@ -1,0 +1,94 @@
+package io.cleave.server.log.builtin.write;
+
+import io.cleave.core.metrics.RoundTrip;
+import io.cleave.core.metrics.Slowness;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides which of a ledger's bookies answer, but too slowly to keep. One does no harm by itself, since the two others make each entry
+ * durable. It is left as a precaution, so that a second doesn't hold the log up. Two are left at once.
+ *
+ * <p>A bookie is slow if two of three signs say so: it is slower than the ledger's quickest, it is slower than it has been, and the
+ * lease holder lists it. A far zone shows only the first, and a log that has become busy or a writer that is slow itself only the second.
+ */
+final class SlowCopies {
+    /** A chain has room for only so many ledgers, so slowness may end this many in a row, and then only one in each interval. */
+    private static final int ROLLS_IN_A_ROW = 8;
+
+    private static final long ROLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private static final long BUSY_BYTES_PER_SECOND = 1 << 20;
+    private static final long BUSY_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long QUIET_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** For so long a bookie that was left isn't chosen again, whatever the lease holder says. */
+    private static final long SHUN_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final Map<Integer, Long> bestMicros = new HashMap<>();
+    private final Map<Integer, Long> slowSince = new HashMap<>();
+    private final Map<Integer, Long> leftAt = new HashMap<>();
+    private volatile List<Integer> listed = List.of();
+    private double rollsLeft = ROLLS_IN_A_ROW;
+    private long measuredAt;
+    private boolean hasMeasured;
+
+    /** Unlike the rest, any thread may call this. */
+    void avoid(List<Integer> slowNodes) {
+        listed = slowNodes;
+    }
+
+    /** To be called at each of the writer's ticks. */
+    void measured(List<RoundTrip> trips, int ledgersInChain, long now) {
+        long factor = LedgerLimits.factorFor(ledgersInChain);
+        double earned = hasMeasured ? (double) (now - measuredAt) / (ROLL_INTERVAL_NANOS * factor * factor) : 0;
+        rollsLeft = Math.min(ROLLS_IN_A_ROW, rollsLeft + earned);
+        measuredAt = now;
+        hasMeasured = true;
+        leftAt.values().removeIf(then -> now - then > SHUN_NANOS);
+
+        long quickest = trips.stream().mapToLong(RoundTrip::micros).min().orElse(0);
+        Set<Integer> slow = new TreeSet<>();
+        for (RoundTrip trip : trips) {
+            long best = bestMicros.merge(trip.node(), trip.micros(), Math::min);
+            int signs = (Slowness.isSlow(trip.micros(), quickest) ? 1 : 0)
+                    + (Slowness.isSlow(trip.micros(), best) ? 1 : 0)
+                    + (listed.contains(trip.node()) ? 1 : 0);
+            if (signs >= 2) {
+                slow.add(trip.node());
+                slowSince.putIfAbsent(trip.node(), now);
+            }
+        }
+        slowSince.keySet().retainAll(slow);
+    }
+
+    /** The present ledger's bookies that should be left now, if there are better ones. */
+    Set<Integer> toLeave(long ledgerBytes, long ledgerAgeNanos, long now) {
+        boolean isBusy = ledgerBytes >= BUSY_BYTES_PER_SECOND * (ledgerAgeNanos / 1e9);
+        long patience = isBusy ? BUSY_PATIENCE_NANOS : QUIET_PATIENCE_NANOS;
+        boolean isDue = slowSince.size() > 1
+                ? rollsLeft >= 1
+                : rollsLeft > ROLLS_IN_A_ROW / 2.0 && slowSince.values().stream().anyMatch(since -> now - since >= patience);
+        return isDue ? new TreeSet<>(slowSince.keySet()) : Set.of();
+    }
+
+    /** Whether others should be chosen first. */
+    boolean isShunned(int node) {
+        return slowSince.containsKey(node) || leftAt.containsKey(node) || listed.contains(node);
+    }
+
+    /** @param forSlowness whether that is why the ledger ends */
+    void rolled(boolean forSlowness) {
+        rollsLeft -= forSlowness ? 1 : 0;
+        slowSince.keySet().forEach(node -> leftAt.put(node, measuredAt));
+    }
+
+    void ledgerBegan() {
+        slowSince.clear();
+        bestMicros.clear();
+    }
+}
