@@ -95,13 +95,12 @@ public final class SlowNodes {
     private void judge(Incarnation node, Blame.Verdict verdict, boolean isUsed, Map<Incarnation, Spell> lasting) {
         Spell earlier = spells.get(node);
         if (verdict.slowness() >= (earlier == null ? 1 : STILL_SLOW)) {
-            boolean isFading = earlier != null && verdict.slowness() < 1;
             lasting.put(
                     node,
                     new Spell(
                             earlier == null ? time.now() : earlier.since(),
                             time.now(),
-                            isFading ? earlier.reason() : verdict.reason()));
+                            earlier != null && verdict.slowness() < 1 ? earlier.reason() : verdict.reason()));
         } else if (earlier != null) {
             boolean isUnseen = earlier.reason().cause() == Cause.NETWORK && !isUsed;
             if (time.since(earlier.lastAt()) < (isUnseen ? UNSEEN_FOR_MS : WELL_FOR_MS)) {
