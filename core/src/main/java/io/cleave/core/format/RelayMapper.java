@@ -66,7 +66,7 @@ final class RelayMapper {
         return (namesOlderRoutes ? proto : proto.clearRouteVersions())
                 .setSender(message.sender())
                 .setSequence(message.sequence())
-.setEchoNanos(message.echoNanos())
+                .setEchoNanos(message.echoNanos())
                 .setRequests(UnsafeByteOperations.unsafeWrap(out.view()))
                 .setChecksum(checksumOf(out.view()))
                 .setMirrored(UnsafeByteOperations.unsafeWrap(mirrored.toByteArray()))
@@ -147,7 +147,7 @@ final class RelayMapper {
         var proto = RelayProto.RelayedAnswers.newBuilder()
                 .setSender(answers.sender())
                 .setSequence(answers.sequence())
-.setSentAtNanos(answers.sentAtNanos())
+                .setSentAtNanos(answers.sentAtNanos())
                 .addAllRings(map(answers.rings(), RingMapper::toProto))
                 .setAdvice(RelayProto.RelayAdvice.newBuilder()
                         .addAllRelays(answers.advice().relays())
@@ -198,7 +198,7 @@ final class RelayMapper {
                         List.copyOf(proto.getAdvice().getRelaysList()),
                         fromProto(proto.getAdvice().getTicket()),
                         map(proto.getAdvice().getDestinationsList(), RelayMapper::fromProto)),
-proto.getSentAtNanos());
+                proto.getSentAtNanos());
     }
 
     private static RelayProto.RelayTicket toProto(Relayed.Ticket ticket) {

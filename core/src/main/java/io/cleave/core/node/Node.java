@@ -473,7 +473,9 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         Address coordinator = table.leader().peer();
         feedTrouble = current == null ? "" : current.deliveryTrouble();
         if (current != null) {
-            Timings timings = stages.report(current.state.log.copyRoundTrips(), advisor.roundTrips(environment.clock().nanos()));
+            Timings timings = stages.report(
+                    current.state.log.copyRoundTrips(),
+                    advisor.roundTrips(environment.clock().nanos()));
             environment.network().send(coordinator, current.heartbeat(machineBusyPercent, timings));
             current.sweeps.report();
             if (leaving) {

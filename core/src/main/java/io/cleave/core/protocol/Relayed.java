@@ -60,6 +60,7 @@ public sealed interface Relayed extends Message {
      * @param rings for the clients that were refused and have an older ring than the owner's, one for each such version
      * @param sentAtNanos by the owner's clock, or 0
      */
-    record Answers(long sender, long sequence, List<Appended> results, List<RingUpdate> rings, Advice advice, long sentAtNanos)
+    record Answers(
+            long sender, long sequence, List<Appended> results, List<RingUpdate> rings, Advice advice, long sentAtNanos)
             implements Relayed {}
 }

@@ -1,9 +1,9 @@
 package io.cleave.core.relay;
 
-import io.cleave.core.ring.Address;
-import io.cleave.core.metrics.RoundTrip;
 import io.cleave.core.metrics.LatencyTotal;
+import io.cleave.core.metrics.RoundTrip;
 import io.cleave.core.protocol.Relayed;
+import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
@@ -22,7 +22,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /** Decides whether an owner's writers should go through relays, and through which. */
 public final class RelayAdvisor {
@@ -201,7 +200,9 @@ public final class RelayAdvisor {
     }
 
     private boolean areSound(Table table) {
-        return relays.stream().map(table::member).allMatch(member -> member != null && isUsable(member) && !times.isSlow(member));
+        return relays.stream()
+                .map(table::member)
+                .allMatch(member -> member != null && isUsable(member) && !times.isSlow(member));
     }
 
     private boolean hasManyWriters() {
@@ -235,7 +236,8 @@ public final class RelayAdvisor {
                 ranked.put(new SplittableRandom((long) hotRange << 32 | member.id()).nextLong(), member);
             }
         }
-        List<Member> quick = ranked.values().stream().filter(member -> !times.isSlow(member)).toList();
+        List<Member> quick =
+                ranked.values().stream().filter(member -> !times.isSlow(member)).toList();
         boolean areEnough = quick.size() >= Math.max(MIN_RELAYS, Math.min(MAX_RELAYS, ranked.size()) / 2);
         Set<String> machines = new HashSet<>();
         Set<Integer> chosen = new LinkedHashSet<>();

@@ -178,7 +178,10 @@ public final class RelayReceiver {
                     .filter(version -> version < table.ringVersion())
                     .map(version -> ringSince(version, table))
                     .toList();
-            network.send(relay, new Relayed.Answers(message.sender(), message.sequence(), all, rings, owner.advice(), clock.nanos()));
+            network.send(
+                    relay,
+                    new Relayed.Answers(
+                            message.sender(), message.sequence(), all, rings, owner.advice(), clock.nanos()));
         }
     }
 }

@@ -95,7 +95,8 @@ final class RelayTimes {
     }
 
     boolean isSlow(Member member) {
-        return listed.contains(member.id()) || slowAtByMachine.containsKey(member.info().machine());
+        return listed.contains(member.id())
+                || slowAtByMachine.containsKey(member.info().machine());
     }
 
     /** It grows whenever {@link #isSlow} may have changed. */

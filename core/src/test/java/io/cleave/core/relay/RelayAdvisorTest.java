@@ -2,17 +2,17 @@ package io.cleave.core.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.IntStream;
-import java.util.function.IntUnaryOperator;
-import java.util.Objects;
-import io.cleave.core.ring.Address;
 import io.cleave.core.protocol.Relayed;
+import io.cleave.core.ring.Address;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.Append;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RelayAdvisorTest {
@@ -138,7 +138,9 @@ class RelayAdvisorTest {
                     long trip = roundTripMillis.applyAsInt(relay);
                     if (millis % trip == 0) {
                         var message = new Relayed.Requests(relay, millis, List.of(), now - trip * 1_000_000);
-                        Address from = Objects.requireNonNull(table.member(relay)).info().peer();
+                        Address from = Objects.requireNonNull(table.member(relay))
+                                .info()
+                                .peer();
                         advisor.relayHeard(from, message, now, table, SELF);
                     }
                 }

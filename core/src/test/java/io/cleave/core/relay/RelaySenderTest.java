@@ -137,7 +137,8 @@ class RelaySenderTest implements Clock {
                     sent.get(message).sequence(),
                     List.of(new Appended(Outcome.OK, message)),
                     List.of(),
-                    Relayed.Advice.DIRECT, 0));
+                    Relayed.Advice.DIRECT,
+                    0));
         }
     }
 

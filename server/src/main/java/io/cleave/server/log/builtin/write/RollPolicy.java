@@ -114,9 +114,7 @@ public final class RollPolicy {
             return Optional.empty();
         }
         return roll(
-                table,
-                choose(table, new Placement(table, node -> Placement.Health.FINE), slowLast),
-                "the log is new");
+                table, choose(table, new Placement(table, node -> Placement.Health.FINE), slowLast), "the log is new");
     }
 
     Optional<Roll> next(Table table, WriteQuorum current, long bytes, long ageNanos, long now) {
@@ -133,7 +131,10 @@ public final class RollPolicy {
         int cost = placement.cost(ensemble, self);
         Optional<List<Integer>> better = need.isEmpty() && cost == 0
                 ? Optional.empty()
-                : Optional.of(choose(table, placement, stuck.isEmpty() ? slowLast : likelyToAnswer(current).thenComparing(slowLast)));
+                : Optional.of(choose(
+                        table,
+                        placement,
+                        stuck.isEmpty() ? slowLast : likelyToAnswer(current).thenComparing(slowLast)));
         if (better.isEmpty() || (need.isEmpty() && placement.cost(better.get(), self) >= cost)) {
             return leave(slowCopies.toLeave(bytes, ageNanos, now), table, current, placement);
         }

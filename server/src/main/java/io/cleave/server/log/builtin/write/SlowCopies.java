@@ -72,7 +72,8 @@ final class SlowCopies {
         long patience = isBusy ? BUSY_PATIENCE_NANOS : QUIET_PATIENCE_NANOS;
         boolean isDue = slowSince.size() > 1
                 ? rollsLeft >= 1
-                : rollsLeft > ROLLS_IN_A_ROW / 2.0 && slowSince.values().stream().anyMatch(since -> now - since >= patience);
+                : rollsLeft > ROLLS_IN_A_ROW / 2.0
+                        && slowSince.values().stream().anyMatch(since -> now - since >= patience);
         return isDue ? new TreeSet<>(slowSince.keySet()) : Set.of();
     }
 

@@ -3,8 +3,8 @@ package io.cleave.server.log.builtin.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.metrics.RoundTrip;
-import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.Members;
+import io.cleave.server.log.chain.Ledger;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntToLongFunction;
@@ -105,8 +105,12 @@ class SlowCopiesTest {
             now += 100 * MS;
             rules.looking(now, 0);
             rules.measured(
-                    copies.stream().map(node -> new RoundTrip(node, 1000 * millisOf.applyAsLong(node))).toList(), now);
-            Ledger ledger = Ledger.on(Ledger.id(members.table().version(), 0, 0), copies).startingAt(0);
+                    copies.stream()
+                            .map(node -> new RoundTrip(node, 1000 * millisOf.applyAsLong(node)))
+                            .toList(),
+                    now);
+            Ledger ledger = Ledger.on(Ledger.id(members.table().version(), 0, 0), copies)
+                    .startingAt(0);
             long age = now - startedAt;
             rules.next(members.table(), new WriteQuorum(ledger, 1), bytesPerSecond * (age / MS) / 1000, age, now)
                     .ifPresent(roll -> {
