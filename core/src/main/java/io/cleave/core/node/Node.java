@@ -25,10 +25,9 @@ import io.cleave.core.protocol.Quotas;
 import io.cleave.core.protocol.Relayed;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
-import io.cleave.core.relay.RelayAdvisor;
 import io.cleave.core.relay.RelayReceiver;
-import io.cleave.core.relay.RelaySender;
 import io.cleave.core.relay.Relaying;
+import io.cleave.core.relay.Relays;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.FormatLevel;
@@ -72,9 +71,7 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
     private final RingFetcher catchUp;
     private final NodeLatencies latencies = new NodeLatencies();
     private final StageMeter stages;
-    private final RelayAdvisor advisor;
-    private final RelaySender relaySender;
-    private final RelayReceiver relayReceiver;
+    private final Relays relays;
     private Table table = Table.UNSEEDED;
     private @Nullable Owner owner;
     private Map<Long, Long> acknowledgedBefore = Map.of();
@@ -98,10 +95,14 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         catchUp = new RingFetcher(environment);
         stages = new StageMeter(latencies, environment.clock());
         run = environment.random().nextLong();
-        advisor = new RelayAdvisor(settings.relayAbove(), environment.clock().nanos(), latencies.relayRoundTrips());
-        relaySender = new RelaySender(
-                environment.network(), environment.clock(), run, settings.relayBytes(), latencies.relayWaits());
-        relayReceiver = new RelayReceiver(environment.network(), environment.clock(), this);
+        relays = new Relays(
+                settings.relayAbove(),
+                settings.relayBytes(),
+                run,
+                environment.network(),
+                environment.clock(),
+                latencies,
+                this);
         nextHeartbeatNanos = environment.clock().nanos();
         heardFromCoordinatorNanos = nextHeartbeatNanos;
     }
@@ -222,12 +223,12 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         Owner current = owner();
         if (message instanceof Control.LookAt look && acceptsFence(from, look.fence())) {
             heardFromCoordinatorNanos = environment.clock().nanos();
-            advisor.avoid(look.slowNodes());
+            relays.advisor.avoid(look.slowNodes());
             if (current != null) {
                 current.state.log.avoid(look.slowNodes());
             }
             heartbeatNanos = TimeUnit.MILLISECONDS.toNanos(Control.LookAt.heartbeatMsFor(look.nodeTimeoutMs()));
-            advisor.setMeanAppends(look.meanAppends());
+            relays.advisor.setMeanAppends(look.meanAppends());
             if (look.version() > table.version()) {
                 environment.network().send(from, new Gossip.Behind(table.version()));
             }
@@ -251,23 +252,19 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
             current.follower.follow(order);
         } else if (message instanceof Handover handover && current != null) {
             if (handover instanceof Handover.Pull pull) {
-                advisor.destinationHeard(
+                relays.advisor.destinationHeard(
                         pull.destination(),
                         pull.destinationNanos(),
                         environment.clock().nanos());
             }
             current.receive(from, handover);
-        } else if (message instanceof Relayed.Requests requests) {
-            if (current != null) {
-                advisor.relayHeard(from, requests, environment.clock().nanos(), table, current.state.self);
+        } else if (message instanceof Relayed relayed) {
+            if (current != null && relayed instanceof Relayed.Requests requests) {
                 current.state.topics.prefetch(requests.appends());
             }
-            relayReceiver.receive(from, requests);
+            relays.receive(from, relayed);
         } else if (message instanceof Quotas.TopicGrants grants && current != null) {
             current.quotas.receive(grants);
-        } else if (message instanceof Relayed.Answers answers) {
-            relaySender.receive(answers);
-
         } else if (message instanceof Directory.ListTopics question) {
             if (current == null) {
                 environment.network().send(from, question.refusal());
@@ -282,13 +279,10 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
     /** Does what is due, and returns when it must be called again at the latest. */
     public long tick() {
         Owner current = owner();
-        long wakeAt = Math.min(relaySender.step(), current == null ? Long.MAX_VALUE : current.step());
+        long wakeAt = Math.min(relays.sender.step(), current == null ? Long.MAX_VALUE : current.step());
         long now = environment.clock().nanos();
         if (current != null) {
-            if (relayReceiver.isBehind()) {
-                advisor.keepRelays(now);
-            }
-            advisor.tick(now, table, current.state.self);
+            relays.advise(current.state.self, now);
         }
         if (now >= nextHeartbeatNanos || (current != null && current.hasNews())) {
             // A copy is resumed from its last report, so that mustn't be old.
@@ -312,19 +306,19 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         if (handler == null) {
             answer.accept(Collections.nCopies(appends.size(), RequestHandler.REFUSED_APPEND));
         } else {
-            advisor.count(appends);
+            relays.advisor.count(appends);
             handler.append(ringVersion, arrivedAtNanos, appends, answer);
         }
     }
 
     @Override
     public Relayed.Advice advice() {
-        return owner() == null ? Relayed.Advice.DIRECT : advisor.advice();
+        return owner() == null ? Relayed.Advice.DIRECT : relays.advisor.advice();
     }
 
     @Override
     public void relay(Relayed.Request request, Consumer<Relaying.Answer> answer) {
-        relaySender.add(request, table, answer);
+        relays.sender.add(request, table, answer);
     }
 
     @Override
@@ -353,7 +347,7 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
     public void manage(List<TopicOrder> orders, Consumer<List<TopicResult>> answer) {
         for (TopicOrder order : orders) {
             if (order.action() == TopicAction.DELETE) {
-                relayReceiver.deleting(order.partition().hash());
+                relays.receiver.deleting(order.partition().hash());
             }
         }
         Owner current = owner();
@@ -475,7 +469,7 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         if (current != null) {
             Timings timings = stages.report(
                     current.state.log.copyRoundTrips(),
-                    advisor.roundTrips(environment.clock().nanos()));
+                    relays.advisor.roundTrips(environment.clock().nanos()));
             environment.network().send(coordinator, current.heartbeat(machineBusyPercent, timings));
             current.sweeps.report();
             if (leaving) {
