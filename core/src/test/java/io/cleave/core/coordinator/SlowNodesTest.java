@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 /** Sixteen nodes, two on each machine. Each keeps its copies on the next three machines, and reports what it would measure. */
 class SlowNodesTest {
     private static final int NODES = 16;
-    private static final int MS = 1000;
+    private static final long MS = 1000;
 
     // What each node adds to a wait, in microseconds.
     private final long[] stall = new long[NODES];
