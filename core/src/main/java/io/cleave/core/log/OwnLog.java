@@ -38,7 +38,7 @@ public final class OwnLog {
     /** A check that takes this much longer than a linger is followed by a write, which finds out what is wrong with the bookies. */
     private static final long CHECK_PATIENCE_NANOS = Duration.ofMillis(10).toNanos();
 
-    private record InFlight(long sinceNanos, int bytes, boolean queued, long stamp, long proofs) {}
+    private record InFlight(long sinceNanos, int bytes, long appendBytes, WriteWindow.Timing timing, boolean queued, long stamp, long proofs) {}
 
     private record Waiter(long number, long entries, long proofs, Runnable durable, Runnable lost) {}
 
@@ -53,6 +53,7 @@ public final class OwnLog {
     private final Queue<InFlight> inFlight = new ArrayDeque<>();
     private final OwnershipProofs proofs = new OwnershipProofs();
     private final WriteBacklog backlog;
+    private final WriteWindow window;
     private final long lingerNanos;
     private long entriesCut;
     private long entriesDurable;
@@ -91,6 +92,7 @@ public final class OwnLog {
         this.clock = clock;
         schedule = new WriteSchedule(linger);
         backlog = new WriteBacklog(clock.nanos());
+        window = new WriteWindow(clock.nanos());
         lingerNanos = linger.toNanos();
         lastCutNanos = clock.nanos() - lingerNanos;
         lastDurableNanos = clock.nanos();
@@ -127,6 +129,9 @@ public final class OwnLog {
             moveRecordToNextEntry();
         }
         open.setInt32(recordStart, open.size() - recordStart - Integer.BYTES);
+        if (recordKind == RecordKind.APPEND) {
+            window.appendAdded(open.size() - recordStart);
+        }
         wanted = true;
         return new RecordPosition(logId, entriesCut, recordStart);
     }
@@ -295,7 +300,7 @@ public final class OwnLog {
 
     /** When the open entry should be cut, if nothing else happens: {@code Long.MAX_VALUE} for never. */
     public long dueAtNanos() {
-        if (expedited) {
+        if (expedited || window.wantsWrite()) {
             return lastCutNanos;
         }
         if (wanted) {
@@ -326,7 +331,7 @@ public final class OwnLog {
         long now = clock.nanos();
         schedule.written();
         lastCutNanos = now;
-        inFlight.add(new InFlight(now, open.size(), !inFlight.isEmpty(), stamp - 1, proofs.beginWrite()));
+        inFlight.add(new InFlight(now, open.size(), window.openBytes(), window.written(now), !inFlight.isEmpty(), stamp - 1, proofs.beginWrite()));
         backlog.written(open.size());
         entriesCut++;
         int entryBytes = open.size();
@@ -348,6 +353,7 @@ public final class OwnLog {
             writeLatency.record(took, 1);
             schedule.durableAfter(took);
             backlog.durable(written.bytes(), took, written.queued(), lastDurableNanos);
+            window.durable(written.appendBytes(), written.bytes(), written.timing(), took, lastDurableNanos);
             durableStamp = written.stamp();
             durableCutNanos = written.sinceNanos();
             proofs.completed(written.proofs(), lastDurableNanos);
@@ -380,6 +386,11 @@ public final class OwnLog {
     /** Whether so much queues for the disks that all further work must wait until some of it is durable. */
     public boolean isBehind() {
         return backlog.bytes() >= BEHIND_BYTES;
+    }
+
+    /** Whether a further append would only queue for the disks, and had better wait for its turn. See {@link WriteWindow}. */
+    public boolean isCrowded(long nowNanos) {
+        return !window.hasRoom(nowNanos);
     }
 
     public long entriesDurable() {

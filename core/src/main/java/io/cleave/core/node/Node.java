@@ -1,5 +1,6 @@
 package io.cleave.core.node;
 
+import io.cleave.core.node.serve.Crowding;
 import io.cleave.core.group.ClientsChange;
 import io.cleave.core.group.GroupBroker;
 import io.cleave.core.group.GroupError;
@@ -162,6 +163,11 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
     public long logBacklogBytes() {
         Owner current = owner();
         return current == null ? 0 : current.state.log.backlogBytes();
+    }
+
+    public Crowding crowding() {
+        Owner current = owner();
+        return current == null ? Crowding.NONE : current.handler.crowding();
     }
 
     /** Whether the coordinator that it knows of has stopped answering, so that the store should be asked for news. */

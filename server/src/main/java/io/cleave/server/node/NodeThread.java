@@ -146,7 +146,7 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
         serve(relaysTasks, node);
         long dueAt = node.tick();
         long now = System.nanoTime();
-        dueAt = Math.min(dueAt, bulk.update(node.logBacklogBytes(), now));
+        dueAt = Math.min(dueAt, bulk.update(node.logBacklogBytes(), node.crowding(), now));
         long gathersUntil = Math.min(node.gathersUntilNanos(), now + lingerNanos);
         gathering = gathersUntil > now;
         wakeAtNanos = gathering ? Math.min(dueAt, gathersUntil) : dueAt;
@@ -192,11 +192,12 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
     public void append(long ringVersion, List<Append> appends, Consumer<List<Appended>> answer) {
         long now = System.nanoTime();
         long bytes = Append.bytesOf(appends);
-        Consumer<Node> task = node -> {
-            node.append(ringVersion, now, appends, answer);
-            if (bytes >= BulkAppends.MIN_BYTES) {
-                bulk.arrived();
-            }
+        Consumer<Node> task = !bulk.isLarge(bytes) ? node -> node.append(ringVersion, now, appends, answer) : node -> {
+            bulk.arrived(bytes);
+            node.append(ringVersion, now, appends, results -> {
+                bulk.answered(bytes);
+                answer.accept(results);
+            });
         };
         // A transaction waits for three writes in a row, so it waits for no linger.
         boolean isTransactional = !appends.isEmpty() && appends.get(0).transaction() != null;

@@ -1,5 +1,6 @@
 package io.cleave.core.node.serve;
 
+import java.util.function.Predicate;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.OwnerState;
@@ -18,6 +19,8 @@ abstract class ClientRequest<T, R> {
         SETTLED,
         /** For a newer table, or for a range that is arriving. */
         AWAITS_RANGE,
+        /** Only for its turn in some partitions. */
+        AWAITS_TURN,
         /** No later request may be served before the rest of this one. */
         AWAITS_LOG
     }
@@ -29,6 +32,7 @@ abstract class ClientRequest<T, R> {
     private final Consumer<List<R>> answer;
     private final R refusal;
     private boolean servedAny;
+    private boolean isSettled;
     private int serving;
 
     /** The log's confirmation, and each result that is to come later. */
@@ -45,6 +49,14 @@ abstract class ClientRequest<T, R> {
 
     int size() {
         return items.size();
+    }
+
+    boolean hasAppends() {
+        return false;
+    }
+
+    long appendBytes() {
+        return 0;
     }
 
     abstract long hashOf(T item);
@@ -77,13 +89,20 @@ abstract class ClientRequest<T, R> {
         };
     }
 
-    /** Settles what can be settled. It looks at the log before each item, since one may write megabytes. */
-    Progress attempt(OwnerState state, boolean mayWait) {
+    /**
+     * Settles what can be settled. It looks at the log before each item, since one may write megabytes.
+     *
+     * @param isTurn whether its items in a partition that is served here may go now
+     */
+    Progress attempt(OwnerState state, boolean mayWait, Predicate<LocalPartition> isTurn) {
+        if (isSettled) {
+            return Progress.SETTLED;
+        }
         boolean ringIsStale = ringVersion > state.table().ringVersion();
         if (ringIsStale && mayWait) {
             return Progress.AWAITS_RANGE;
         }
-        boolean settled = true;
+        Progress progress = Progress.SETTLED;
         for (int i = 0; i < items.size(); i++) {
             if (results.get(i) == null) {
                 LocalPartition local = ringIsStale ? null : state.partitionOf(hashOf(items.get(i)));
@@ -93,20 +112,25 @@ abstract class ClientRequest<T, R> {
                     if (mayWait && state.log.isBehind()) {
                         return Progress.AWAITS_LOG;
                     }
+                    if (!isTurn.test(local)) {
+                        progress = progress == Progress.SETTLED ? Progress.AWAITS_TURN : progress;
+                        continue;
+                    }
                     serving = i;
                     results.set(i, serve(items.get(i), local));
                     servedAny = true;
                 } else if (standing == LocalPartition.Standing.ARRIVING && mayWait) {
-                    settled = false;
+                    progress = Progress.AWAITS_RANGE;
                 } else {
                     results.set(i, refusal);
                 }
             }
         }
-        if (settled) {
+        if (progress == Progress.SETTLED) {
+            isSettled = true;
             answerWhenSafe(state);
         }
-        return settled ? Progress.SETTLED : Progress.AWAITS_RANGE;
+        return progress;
     }
 
     /** Even an answer that stored nothing speaks for the topic's present state, which a deposed owner doesn't know. */
@@ -123,7 +147,14 @@ abstract class ClientRequest<T, R> {
         }
     }
 
-    void abandon() {
+    /** A settled one waits for the log, which abandons it by itself. */
+    void abandonUnlessSettled() {
+        if (!isSettled) {
+            abandon();
+        }
+    }
+
+    private void abandon() {
         results.replaceAll(result -> result == null || result.equals(refusal) ? refusal : deposed());
         answer();
     }

@@ -74,6 +74,16 @@ public final class RequestHandler {
         }
         submit(new ClientRequest<>(ringVersion, environment.clock().nanos(), appends, REFUSED_APPEND, answer) {
             @Override
+            boolean hasAppends() {
+                return true;
+            }
+
+            @Override
+            long appendBytes() {
+                return Append.bytesOf(appends);
+            }
+
+            @Override
             long hashOf(Append append) {
                 return append.hash();
             }
@@ -185,6 +195,10 @@ public final class RequestHandler {
     /** Whether work that no request waits for must leave the log alone. */
     public boolean isLogBusy() {
         return state.log.isBehind() || isStalled();
+    }
+
+    public Crowding crowding() {
+        return waiting.crowding(nowNanos);
     }
 
     void submit(ClientRequest<?, ?> request) {

@@ -36,7 +36,7 @@ public final class AppendGate {
     /** Returns true if a request of that size may begin. Otherwise it may once {@code granted} is called, on any thread. */
     public boolean takeTurn(Principal principal, int bytes, Runnable granted) {
         BulkAppends paced = bulk;
-        return bytes < BulkAppends.MIN_BYTES || paced == null || paced.admit(principal.name(), bytes, granted);
+        return paced == null || !paced.isLarge(bytes) || paced.admit(principal.name(), bytes, granted);
     }
 
     public void shut() {

@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.memory;
 
+import io.cleave.core.node.serve.Crowding;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.time.Duration;
@@ -14,6 +15,9 @@ import java.util.Queue;
  *
  * <p>Tokens get equal bytes, and so do the connections of each. A request is due once all who wait could have had as many
  * bytes as it has. Turns by request would leave a small writer that had once fallen behind there for good.
+ *
+ * <p>That is meant for a flood. If a crowd of ordinary writers is a little too much for the log, its busiest mustn't bear all of the
+ * shortfall. So large appends may always have half of the node's queue, and what counts as large grows with the wait there, as every writer's requests do.
  */
 public final class BulkAppends {
     public static final int MIN_BYTES = 8 << 10;
@@ -23,6 +27,9 @@ public final class BulkAppends {
 
     /** A request that arrives slowly, or is refused on its way to the node, keeps the others waiting no longer than this. */
     static final long MAX_TRANSIT_NANOS = Duration.ofMillis(3).toNanos();
+
+    /** A request counts as large from {@link #MIN_BYTES} for each time this long that appends wait in the node. */
+    private static final long WAIT_PER_MIN_BYTES_NANOS = Duration.ofMillis(25).toNanos();
 
     private record Admitted(int bytes, long atNanos) {}
 
@@ -34,6 +41,10 @@ public final class BulkAppends {
     private final Runnable updateWanted;
     private long inTransitBytes;
     private long backlogBytes;
+    private volatile long largeFromBytes = MIN_BYTES;
+
+    /** Of the large requests that the node has taken in and not answered. */
+    private long unansweredBytes;
 
     /** The bytes that a token would have had by now, if it had always been waiting. */
     private long share;
@@ -41,6 +52,10 @@ public final class BulkAppends {
     /** @param updateWanted is called on any thread, and must lead to an {@link #update} */
     public BulkAppends(Runnable updateWanted) {
         this.updateWanted = updateWanted;
+    }
+
+    public boolean isLarge(long bytes) {
+        return bytes >= MIN_BYTES && bytes >= largeFromBytes;
     }
 
     /** From any thread. Returns true if the request may begin. Otherwise it may once {@code granted} is called, on any thread. */
@@ -58,16 +73,30 @@ public final class BulkAppends {
     }
 
     /** For the node's thread, once for each large request that it has taken in. */
-    public synchronized void arrived() {
+    public synchronized void arrived(long bytes) {
+        unansweredBytes += bytes;
+        endOldestTransit();
+    }
+
+    public synchronized void answered(long bytes) {
+        unansweredBytes -= bytes;
+    }
+
+    private void endOldestTransit() {
         Admitted oldest = inTransit.poll();
         inTransitBytes -= oldest == null ? 0 : oldest.bytes();
     }
 
     /** For the node's thread. Returns when it must be called again at the latest. */
-    public synchronized long update(long logBacklogBytes, long nowNanos) {
-        backlogBytes = logBacklogBytes;
+    public synchronized long update(long logBacklogBytes, Crowding crowding, long nowNanos) {
+        long othersBytes = Math.max(0, crowding.bytes() - unansweredBytes);
+        backlogBytes = logBacklogBytes + crowding.bytes() - 2 * othersBytes;
+        long large = MIN_BYTES * Math.max(1, crowding.waitNanos() / WAIT_PER_MIN_BYTES_NANOS);
+        if (large != largeFromBytes) {
+            largeFromBytes = large;
+        }
         while (!inTransit.isEmpty() && nowNanos - inTransit.element().atNanos() >= MAX_TRANSIT_NANOS) {
-            arrived();
+            endOldestTransit();
         }
         while (!waiters.isEmpty() && hasRoom()) {
             Waiter next = waiters.remove();

@@ -2,6 +2,7 @@ package io.cleave.server.kafka.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.node.serve.Crowding;
 import io.cleave.server.audit.AuditLog;
 import io.cleave.server.security.Principal;
 import java.util.ArrayList;
@@ -26,15 +27,15 @@ class BulkAppendsTest {
 
     @Test
     void whileTheLogIsBehindSmallAppendsPassAndLargeOnesTakeTurns() {
-        bulk.update(WINDOW, beganNanos);
+        bulk.update(WINDOW, Crowding.NONE, beganNanos);
         assertThat(passes("first", WINDOW)).isFalse();
         assertThat(passes("second", WINDOW)).isFalse();
         assertThat(passes("small", BulkAppends.MIN_BYTES - 1)).isTrue();
 
-        bulk.update(WINDOW / 2, beganNanos);
+        bulk.update(WINDOW / 2, Crowding.NONE, beganNanos);
         assertThat(granted).containsExactly("first");
-        bulk.arrived();
-        bulk.update(WINDOW / 2, beganNanos);
+        bulk.arrived(0);
+        bulk.update(WINDOW / 2, Crowding.NONE, beganNanos);
         assertThat(granted).containsExactly("first", "second");
     }
 
@@ -44,29 +45,51 @@ class BulkAppendsTest {
         assertThat(passes("next", WINDOW)).isFalse();
         assertThat(updateWanted).isTrue();
 
-        long dueAt = bulk.update(0, beganNanos);
+        long dueAt = bulk.update(0, Crowding.NONE, beganNanos);
         assertThat(granted).isEmpty();
         assertThat(dueAt).isLessThanOrEqualTo(System.nanoTime() + BulkAppends.MAX_TRANSIT_NANOS);
-        bulk.update(0, dueAt);
+        bulk.update(0, Crowding.NONE, dueAt);
         assertThat(granted).containsExactly("next");
     }
 
     @Test
     void aWriterThatHasFallenALittleBehindOvertakesAFloodButCannotStarveIt() {
-        bulk.update(WINDOW, beganNanos);
+        bulk.update(WINDOW, Crowding.NONE, beganNanos);
         for (int flood = 0; flood < 64; flood++) {
             passes("flood", 1 << 20);
         }
         passes("behind", 16 << 10);
         for (int turn = 0; turn < 2000 && Collections.frequency(granted, "flood") < 64; turn++) {
-            bulk.update(WINDOW - 1, beganNanos);
-            bulk.arrived();
+            bulk.update(WINDOW - 1, Crowding.NONE, beganNanos);
+            bulk.arrived(0);
             if (granted.get(turn).equals("behind")) {
                 passes("behind", 16 << 10);
             }
         }
         assertThat(granted).doesNotContainSequence("flood", "flood", "flood");
         assertThat(granted).filteredOn("flood"::equals).hasSize(64);
+    }
+
+    @Test
+    void largeAppendsGetHalfOfAQueueThatSmallOnesHaveMade() {
+        int small = 4 << 20;
+        int large = 0;
+        for (bulk.update(0, new Crowding(small, 0), beganNanos); passes("large", 1 << 20); ) {
+            bulk.arrived(1 << 20);
+            large += 1 << 20;
+            bulk.update(0, new Crowding(small + large, 0), beganNanos);
+        }
+
+        assertThat(large).isBetween(small, small + (1 << 20));
+    }
+
+    @Test
+    void requestsThatHaveGrownWithTheWaitAreNotLarge() {
+        bulk.arrived(4 << 20);
+        bulk.update(0, new Crowding(4 << 20, 500_000_000), beganNanos);
+
+        assertThat(passes("busy", 100 << 10)).isTrue();
+        assertThat(passes("flood", 1 << 20)).isFalse();
     }
 
     private boolean passes(String name, int bytes) {
