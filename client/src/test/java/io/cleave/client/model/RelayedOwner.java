@@ -26,9 +26,11 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -59,11 +61,17 @@ public final class RelayedOwner {
     private final Map<Integer, RelaySender> relays = new HashMap<>();
     private final IdentityHashMap<Relayed.Request, Exchange> relayed = new IdentityHashMap<>();
     private final Queue<Work> work = new ArrayDeque<>();
-    private final Queue<Runnable> deliveries = new ArrayDeque<>();
+    private final NavigableMap<Long, List<Runnable>> deliveries = new TreeMap<>();
     private int progress;
 
     public RelayedOwner() {
-        cluster.recommendRelays();
+        this(true);
+    }
+
+    public RelayedOwner(boolean hasRelays) {
+        if (hasRelays) {
+            cluster.recommendRelays();
+        }
         List<Change> changes = new ArrayList<>(List.of(new Change.Seed("model", 4)));
         for (int node = 0; node < ModelCluster.NODES; node++) {
             Address own = new Address("model", node);
@@ -83,7 +91,12 @@ public final class RelayedOwner {
     }
 
     public Transport connect() {
-        return new Lines();
+        return connect(0);
+    }
+
+    /** For a client whose answers take so much longer. */
+    public Transport connect(int delayMillis) {
+        return new Lines(delayMillis);
     }
 
     public void passOneMilli() {
@@ -99,9 +112,15 @@ public final class RelayedOwner {
             work.remove().done().run();
         }
         progress = work.isEmpty() ? 0 : progress;
-        while (!deliveries.isEmpty()) {
-            deliveries.remove().run();
+        for (var due = deliveries.headMap(cluster.wallMillis(), true); !due.isEmpty(); ) {
+            due.pollFirstEntry().getValue().forEach(Runnable::run);
         }
+    }
+
+    private void deliver(int delayMillis, Runnable answer) {
+        deliveries
+                .computeIfAbsent(cluster.wallMillis() + delayMillis, none -> new ArrayList<>())
+                .add(answer);
     }
 
     private void arrive(int relay, Relayed.Requests message) {
@@ -132,11 +151,13 @@ public final class RelayedOwner {
         final ApiMessage request;
         final Transport.Reply reply;
         final Queue<Exchange> connection;
+        final int delayMillis;
         ApiMessage response = new ProduceResponseData();
         boolean finished;
         boolean failed;
 
-        Exchange(ApiMessage request, Transport.Reply reply, Queue<Exchange> connection) {
+        Exchange(ApiMessage request, Transport.Reply reply, Queue<Exchange> connection, int delayMillis) {
+            this.delayMillis = delayMillis;
             this.request = request;
             this.reply = reply;
             this.connection = connection;
@@ -179,14 +200,21 @@ public final class RelayedOwner {
             finished = true;
             while (!connection.isEmpty() && connection.element().finished) {
                 Exchange next = connection.remove();
-                deliveries.add(() -> next.reply.answered(next.failed ? new ProduceResponseData() : next.response));
+                deliver(
+                        delayMillis,
+                        () -> next.reply.answered(next.failed ? new ProduceResponseData() : next.response));
             }
         }
     }
 
     private final class Lines implements Transport {
         private final Map<Integer, Queue<Exchange>> connections = new HashMap<>();
+        private final int delayMillis;
         private @Nullable Lines toRelays;
+
+        Lines(int delayMillis) {
+            this.delayMillis = delayMillis;
+        }
 
         @Override
         public Ring ring() {
@@ -205,8 +233,8 @@ public final class RelayedOwner {
 
         @Override
         public void send(int node, ApiMessage request, long timeoutNanos, Reply reply) {
-            Exchange exchange =
-                    new Exchange(request, reply, connections.computeIfAbsent(node, absent -> new ArrayDeque<>()));
+            Exchange exchange = new Exchange(
+                    request, reply, connections.computeIfAbsent(node, absent -> new ArrayDeque<>()), delayMillis);
             exchange.connection.add(exchange);
             if (!frozen.contains(node)) {
                 exchange.reach(node);
@@ -216,7 +244,7 @@ public final class RelayedOwner {
         @Override
         public void reset(int node) {
             Queue<Exchange> connection = Objects.requireNonNull(connections.get(node));
-            connection.forEach(exchange -> deliveries.add(exchange.reply::lost));
+            connection.forEach(exchange -> deliver(0, exchange.reply::lost));
             connection.clear();
         }
 
@@ -227,13 +255,13 @@ public final class RelayedOwner {
 
         @Override
         public Transport aside() {
-            return new Lines();
+            return new Lines(delayMillis);
         }
 
         @Override
         public Transport toRelays() {
             if (toRelays == null) {
-                toRelays = new Lines();
+                toRelays = new Lines(delayMillis);
             }
             return toRelays;
         }

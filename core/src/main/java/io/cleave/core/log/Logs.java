@@ -91,6 +91,11 @@ public interface Logs extends LogReader, LogEnds {
             return List.of();
         }
 
+        /** More than this wouldn't be sent any sooner. */
+        default int mostBytesUnderWay() {
+            return Integer.MAX_VALUE;
+        }
+
         /** How long each node that holds a copy has lately taken to store an entry. */
         default List<RoundTrip> copyRoundTrips() {
             return List.of();

@@ -38,7 +38,14 @@ public final class OwnLog {
     /** A check that takes this much longer than a linger is followed by a write, which finds out what is wrong with the bookies. */
     private static final long CHECK_PATIENCE_NANOS = Duration.ofMillis(10).toNanos();
 
-    private record InFlight(long sinceNanos, int bytes, long appendBytes, WriteWindow.Timing timing, boolean queued, long stamp, long proofs) {}
+    private record InFlight(
+            long sinceNanos,
+            int bytes,
+            long appendBytes,
+            WriteWindow.Timing timing,
+            boolean queued,
+            long stamp,
+            long proofs) {}
 
     private record Waiter(long number, long entries, long proofs, Runnable durable, Runnable lost) {}
 
@@ -92,7 +99,7 @@ public final class OwnLog {
         this.clock = clock;
         schedule = new WriteSchedule(linger);
         backlog = new WriteBacklog(clock.nanos());
-        window = new WriteWindow(clock.nanos());
+        window = new WriteWindow(writer.mostBytesUnderWay(), clock.nanos());
         lingerNanos = linger.toNanos();
         lastCutNanos = clock.nanos() - lingerNanos;
         lastDurableNanos = clock.nanos();
@@ -331,7 +338,14 @@ public final class OwnLog {
         long now = clock.nanos();
         schedule.written();
         lastCutNanos = now;
-        inFlight.add(new InFlight(now, open.size(), window.openBytes(), window.written(now), !inFlight.isEmpty(), stamp - 1, proofs.beginWrite()));
+        inFlight.add(new InFlight(
+                now,
+                open.size(),
+                window.openBytes(),
+                window.written(now),
+                !inFlight.isEmpty(),
+                stamp - 1,
+                proofs.beginWrite()));
         backlog.written(open.size());
         entriesCut++;
         int entryBytes = open.size();

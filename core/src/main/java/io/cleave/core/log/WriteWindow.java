@@ -39,6 +39,8 @@ final class WriteWindow {
         PROBE
     }
 
+    private final int mostBytes;
+
     // For each of the last intervals.
     private final double[] bytesPerNano = new double[INTERVALS];
     private final long[] longestSilenceNanos = new long[INTERVALS];
@@ -61,7 +63,9 @@ final class WriteWindow {
     /** Since then every write has been slow, or {@code Long.MAX_VALUE}. */
     private long slowSinceNanos = Long.MAX_VALUE;
 
-    WriteWindow(long nowNanos) {
+    /** @param mostBytes however quick the log is */
+    WriteWindow(int mostBytes, long nowNanos) {
+        this.mostBytes = mostBytes;
         intervalBeganNanos = nowNanos;
         timedAtNanos = nowNanos;
     }
@@ -78,11 +82,11 @@ final class WriteWindow {
     /** Whether a further append may be added. If not, the answer changes when an entry is written or becomes durable, or as time passes. */
     boolean hasRoom(long nowNanos) {
         if (!applies) {
-            return true;
+            return openBytes + inFlightBytes < mostBytes;
         }
         long silence = Math.max(peakSilenceNanos, entriesInFlight == 0 ? 0 : nowNanos - silentSinceNanos);
         double limit = draining ? FEW_BYTES : Math.max(MIN_BYTES, peakBytesPerNano * (allowedNanos() + silence));
-        if (openBytes + inFlightBytes < limit) {
+        if (openBytes + inFlightBytes < Math.min(limit, mostBytes)) {
             return true;
         }
         heldBackAtNanos = nowNanos;

@@ -1,6 +1,5 @@
 package io.cleave.core.node;
 
-import io.cleave.core.node.serve.Crowding;
 import io.cleave.core.group.ClientsChange;
 import io.cleave.core.group.GroupBroker;
 import io.cleave.core.group.GroupError;
@@ -12,6 +11,7 @@ import io.cleave.core.metrics.NodeLatencies;
 import io.cleave.core.metrics.NodeStatus;
 import io.cleave.core.metrics.StageMeter;
 import io.cleave.core.metrics.Timings;
+import io.cleave.core.node.serve.Crowding;
 import io.cleave.core.node.serve.RequestHandler;
 import io.cleave.core.node.serve.RingFetcher;
 import io.cleave.core.node.state.Broker;

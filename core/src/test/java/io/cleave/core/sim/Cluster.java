@@ -42,7 +42,7 @@ public final class Cluster {
     private final boolean verifiesStore;
 
     Cluster(World world, ClusterShape shape) {
-        this(world, shape, cluster -> new FakeLogs(world, cluster.wire, cluster.store::table));
+        this(world, shape, cluster -> new FakeLogs(world, cluster.wire, cluster.store::table, shape));
     }
 
     /** @param logLayer is given a cluster that has only its world, shape, wire and store so far */

@@ -39,6 +39,11 @@ public record ClusterShape(
                 nodes, machines, coordinators, partitions, topics, gossipDelay, limits, patience, level);
     }
 
+    /** In a third of the drawn shapes, a few appends crowd a log, so that requests take turns. */
+    int mostBytesUnderWay() {
+        return limits.checkpointBytes() % 3 == 0 ? 1 + limits.checkpointBytes() % 500 : Integer.MAX_VALUE;
+    }
+
     static final Duration CHECKPOINT_AGE = Duration.ofSeconds(3);
 
     /** For scripted scenarios. */

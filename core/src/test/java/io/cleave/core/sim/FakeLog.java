@@ -12,6 +12,7 @@ final class FakeLog {
     boolean opened;
     boolean cutShort;
     boolean closed;
+    boolean endedByRestore;
 
     /** An heir may then go back beyond the last checkpoint, as far as retention allows. */
     boolean predatesALoss;

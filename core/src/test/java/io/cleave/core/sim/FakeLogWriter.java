@@ -45,6 +45,11 @@ final class FakeLogWriter implements Logs.Writer {
     }
 
     @Override
+    public int mostBytesUnderWay() {
+        return logs.mostBytesUnderWay;
+    }
+
+    @Override
     public void checkOpen() {
         check(++checksAsked);
     }

@@ -9,6 +9,7 @@ import io.cleave.core.log.ExpiryWish;
 import io.cleave.core.log.KnownStarts;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.Logs;
+import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.log.Remains;
 import io.cleave.core.log.SoundEntries;
@@ -69,7 +70,10 @@ final class FakeLogs implements LogLayer {
     Consumer<Host> onAppend = writer -> {};
     private boolean historyGivenUp;
 
-    FakeLogs(World world, SimulatedNetwork wire, Supplier<Table> committed) {
+    final int mostBytesUnderWay;
+
+    FakeLogs(World world, SimulatedNetwork wire, Supplier<Table> committed, ClusterShape shape) {
+        mostBytesUnderWay = shape.mostBytesUnderWay();
         this.world = world;
         this.wire = wire;
         this.committed = committed;
@@ -119,6 +123,7 @@ final class FakeLogs implements LogLayer {
                 log.entries.subList(log.durable, log.entries.size()).clear();
                 log.replayFrom = log.durable == 0 ? 0 : Math.min(log.replayFrom, replayFromAt(logId, log.durable - 1));
                 log.closed = true;
+                log.endedByRestore = true;
             }
         });
     }
@@ -327,6 +332,11 @@ final class FakeLogs implements LogLayer {
 
             @Override
             public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
+                if (searches && log(logId).endedByRestore && entry >= log(logId).durable) {
+                    // A search may find a directory of blocks that a restore has cut off. The real log answers the
+                    // same.
+                    return CompletableFuture.failedFuture(new LostEntryException(logId, entry));
+                }
                 byte[] record = record(logId, entry, position);
                 recordsRead++;
                 if (unreadable.contains(logId)) {

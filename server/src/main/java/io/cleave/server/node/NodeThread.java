@@ -192,13 +192,15 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
     public void append(long ringVersion, List<Append> appends, Consumer<List<Appended>> answer) {
         long now = System.nanoTime();
         long bytes = Append.bytesOf(appends);
-        Consumer<Node> task = !bulk.isLarge(bytes) ? node -> node.append(ringVersion, now, appends, answer) : node -> {
-            bulk.arrived(bytes);
-            node.append(ringVersion, now, appends, results -> {
-                bulk.answered(bytes);
-                answer.accept(results);
-            });
-        };
+        Consumer<Node> task = !bulk.isLarge(bytes)
+                ? node -> node.append(ringVersion, now, appends, answer)
+                : node -> {
+                    bulk.arrived(bytes);
+                    node.append(ringVersion, now, appends, results -> {
+                        bulk.answered(bytes);
+                        answer.accept(results);
+                    });
+                };
         // A transaction waits for three writes in a row, so it waits for no linger.
         boolean isTransactional = !appends.isEmpty() && appends.get(0).transaction() != null;
         postForClient(task, now, isTransactional ? 0 : timeoutNanos(bytes));

@@ -6,7 +6,6 @@ import io.cleave.client.ClientOptions;
 import io.cleave.client.internal.transport.Activity;
 import io.cleave.client.internal.transport.Backoff;
 import io.cleave.client.internal.transport.BackoffQueue;
-import io.cleave.client.internal.transport.CarrierLanes;
 import io.cleave.client.internal.transport.Destinations;
 import io.cleave.client.internal.transport.Transport;
 import io.cleave.common.RelayTags;
@@ -17,8 +16,6 @@ import io.cleave.core.ring.Ring;
 import io.cleave.core.ring.Route;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.table.Incarnation;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -34,7 +31,6 @@ import java.util.random.RandomGenerator;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
-import org.jspecify.annotations.Nullable;
 
 /** Decides where and when appends are sent, and what is sent again. Each topic's order is its {@link PartitionQueue}'s affair. */
 public final class Appender implements Activity {
@@ -47,16 +43,13 @@ public final class Appender implements Activity {
 
     private final Transport transport;
     private final Clock clock;
-    private final long clientSeed;
     private final ClientListener listener;
     private final Consumer<PendingAppend> finished;
     private final long lingerNanos;
     private final long timeoutNanos;
     private final ProducerPositions positions;
     private final Map<PartitionRef, PartitionQueue> queues = new LinkedHashMap<>();
-    private final Int2ObjectMap<Outbox> outboxes = new Int2ObjectOpenHashMap<>();
-    private final Int2ObjectMap<Outbox> outboxesAside = new Int2ObjectOpenHashMap<>();
-    private final Int2ObjectMap<CarrierLanes<Outbox>> lanes = new Int2ObjectOpenHashMap<>();
+    private final Outboxes outboxes;
 
     /** The hashes of carriers' partitions, as nodes have pointed them out. */
     private final LongSet carriers = new LongOpenHashSet();
@@ -92,17 +85,20 @@ public final class Appender implements Activity {
         this.pacers = new BacklogPacers(transport, this::isSilent);
         this.ringVersion = transport.ring().version();
         this.positions = new ProducerPositions(random, clock);
-        this.clientSeed = random.nextLong();
+        this.outboxes = new Outboxes(transport, random.nextLong());
     }
 
     public void add(PendingAppend append) {
         PartitionQueue queue = queues.get(append.partition);
         if (queue == null) {
             queue = new PartitionQueue(append.partition, positions, finished);
-            queue.node = transport.ring().routeOf(queue.hash).node();
+            Route route = transport.ring().routeOf(queue.hash);
+            queue.node = route.node();
+            queue.route = route.range().first();
             queues.put(queue.partition, queue);
         }
         queue.add(append);
+        outboxes.ordinary(queue.node).count(queue.route);
         enqueue(queue, false);
     }
 
@@ -164,9 +160,10 @@ public final class Appender implements Activity {
         Ring ring = transport.ring();
         endBackoffOfNewOwners(ring);
         for (PartitionQueue queue : List.copyOf(queues.values())) {
-            int owner = ring.routeOf(queue.hash).node();
-            if (owner != queue.node) {
-                queue.node = owner;
+            Route route = ring.routeOf(queue.hash);
+            queue.route = route.range().first();
+            if (route.node() != queue.node) {
+                queue.node = route.node();
                 queue.retries = 0;
                 abandonAttempts(queue);
             }
@@ -181,20 +178,11 @@ public final class Appender implements Activity {
 
     private void endBackoffOfNewOwners(Ring ring) {
         long now = clock.nanos();
+        Consumer<Outbox> gainedRoute = outbox -> outbox.backoff.gainedRoute(now);
         for (Route route : ring.routesSince(ringVersion)) {
-            endBackoff(outboxes.get(route.node()), now);
-            endBackoff(outboxesAside.get(route.node()), now);
-            if (lanes.containsKey(route.node())) {
-                lanesTo(route.node()).outboxes().forEach(lane -> endBackoff(lane, now));
-            }
+            outboxes.forEachOf(route.node(), gainedRoute);
         }
         ringVersion = ring.version();
-    }
-
-    private static void endBackoff(@Nullable Outbox outbox, long now) {
-        if (outbox != null) {
-            outbox.backoff.gainedRoute(now);
-        }
     }
 
     private void noteOutcome(Outbox outbox, boolean anySettled, long now) {
@@ -209,7 +197,7 @@ public final class Appender implements Activity {
         long now = clock.nanos();
         for (Outbox source : sources) {
             for (Relayed.Advice advice : source.relays.adviceForDestinations(now)) {
-                outboxFor(Incarnation.ofLog(advice.ticket().ownerLog()).node(), false)
+                outboxes.ordinary(Incarnation.ofLog(advice.ticket().ownerLog()).node())
                         .relays
                         .answered(null, advice, now);
             }
@@ -218,7 +206,7 @@ public final class Appender implements Activity {
     }
 
     private boolean isSilent(int node) {
-        Outbox outbox = outboxes.get(node);
+        Outbox outbox = outboxes.ordinaryIfAny(node);
         return transport.isLate(node) || (outbox != null && outbox.relays.isSilent(transport));
     }
 
@@ -242,16 +230,10 @@ public final class Appender implements Activity {
 
     /** When a queue changes connection a batch may overtake another. The node refuses it, and it is sent again. */
     private Outbox outboxFor(PartitionQueue queue) {
-        return carriers.contains(queue.hash)
-                ? lanesTo(queue.node).outboxFor(queue.hash)
-                : outboxFor(queue.node, pacers.isScouting(queue.hash));
-    }
-
-    private CarrierLanes<Outbox> lanesTo(int node) {
-        return lanes.computeIfAbsent(
-                node,
-                absent -> new CarrierLanes<>(
-                        transport, node, lane -> new Outbox(lane, node, true, clientSeed), Outbox::isIdle));
+        if (carriers.contains(queue.hash)) {
+            return outboxes.forCarrier(queue);
+        }
+        return pacers.isScouting(queue.hash) ? outboxes.scouting(queue.node) : outboxes.forTopic(queue);
     }
 
     private void noteCarrier(PartitionQueue queue) {
@@ -261,16 +243,6 @@ public final class Appender implements Activity {
         if (carriers.add(queue.hash)) {
             unqueue(queue::equals);
         }
-    }
-
-    private Outbox outboxFor(int node, boolean aside) {
-        Int2ObjectMap<Outbox> byNode = aside ? outboxesAside : outboxes;
-        Outbox outbox = byNode.get(node);
-        if (outbox == null) {
-            outbox = new Outbox(aside ? transport.aside() : transport, node, false, clientSeed);
-            byNode.put(node, outbox);
-        }
-        return outbox;
     }
 
     private void unqueue(Predicate<PartitionQueue> chosen) {
@@ -285,10 +257,10 @@ public final class Appender implements Activity {
             return due;
         }
         while (outbox.canSend()) {
-            RelayChoice.Relay via =
-                    outbox.isForCarriers || (outbox.fillsItsRequests() && outbox.transport.isReady(outbox.node))
-                            ? outbox.relays.bypass()
-                            : outbox.relays.pick(outbox.transport, now);
+            RelayChoice.Relay via = outbox.lane != Outbox.Lane.ORDINARY
+                            || (outbox.fillsItsRequests() && outbox.transport.isReady(outbox.node))
+                    ? outbox.relays.bypass()
+                    : outbox.relays.pick(outbox.transport, now);
             if (via == null && outbox.relays.isChangingRelay(now)) {
                 break;
             }
@@ -305,7 +277,7 @@ public final class Appender implements Activity {
                     flights++,
                     outbox.node,
                     via,
-                    outbox.isForCarriers,
+                    outbox.lane == Outbox.Lane.CARRIERS,
                     transport.ring().version(),
                     now,
                     new ArrayList<>());
@@ -325,7 +297,7 @@ public final class Appender implements Activity {
             public void answered(ApiMessage response) {
                 long now = clock.nanos();
                 if (watch != null) {
-                    watch.ended(now);
+                    watch.ended(flight, now);
                 }
                 outbox.flightEnded(now - flight.sentAtNanos(), lingerNanos);
                 Relayed.Advice advice = RelayTags.adviceIn(response.unknownTaggedFields());
@@ -341,7 +313,7 @@ public final class Appender implements Activity {
                 if (outbox.relays.isOwnerInDoubt()) {
                     doubted.add(outbox);
                 }
-                Destinations.connect(outbox.isForCarriers ? outbox.transport : transport, response);
+                Destinations.connect(flight.isForCarriers() ? outbox.transport : transport, response);
                 boolean anyJudged = flightEnded(flight, (ProduceResponseData) response);
                 noteOutcome(outbox, anyJudged || flight.hasStoredAny(), now);
             }
@@ -354,7 +326,7 @@ public final class Appender implements Activity {
         if (watch == null) {
             outbox.transport.send(outbox.node, flight.request(), SILENCE_TIMEOUT_NANOS, reply);
         } else {
-            watch.send(flight, reply);
+            watch.send(flight, outbox.relays.nextBest(), reply);
         }
     }
 

@@ -23,6 +23,9 @@ final class Batch {
 
     static final int FULL_BYTES = 256 << 10;
 
+    /** For a topic that is behind. Five batches in each round trip are all that a topic can have. */
+    static final int MAX_BYTES = 3 * FULL_BYTES;
+
     /** The other half is for the attempt's way to the node. */
     private static final long PROMPT_MILLIS = Append.SURELY_REMEMBERED.toMillis() / 2;
 

@@ -15,20 +15,35 @@ final class Outbox {
 
     private static final int SLOWEST_ROUND_TRIP = 15;
 
+    /** One route has the node's traffic if it has over four fifths of the last appends. */
+    private static final int VOTES_AGAINST = 4;
+
+    private static final int MOST_VOTES = 32;
+
+    /** What a connection to a node is for. */
+    enum Lane {
+        ORDINARY,
+        CARRIERS,
+        /** Topics of the node's other partitions, while one has a queue. */
+        QUIET
+    }
+
     final Transport transport;
     final int node;
-    final boolean isForCarriers;
+    final Lane lane;
     final RelayChoice relays;
     final OutageBackoff backoff = new OutageBackoff();
     private final ArrayDeque<PartitionQueue> queues = new ArrayDeque<>();
     private final RequestWindow window = new RequestWindow();
     private long lastSentNanos = Long.MIN_VALUE;
     private long roundTripNanos;
+    private long busiestRoute;
+    private int votes;
     private boolean urgent;
     private boolean direct = true;
 
-    Outbox(Transport transport, int node, boolean isForCarriers, long clientSeed) {
-        this.isForCarriers = isForCarriers;
+    Outbox(Transport transport, int node, Lane lane, long clientSeed) {
+        this.lane = lane;
         relays = new RelayChoice(clientSeed);
         this.transport = transport;
         this.node = node;
@@ -37,6 +52,24 @@ final class Outbox {
     void add(PartitionQueue queue) {
         queue.outbox = this;
         queues.add(queue);
+    }
+
+    /** Counts an append for this node, whichever lane it takes. A route is named by its first hash. */
+    void count(long route) {
+        votes = route == busiestRoute ? Math.min(MOST_VOTES, votes + 1) : votes - VOTES_AGAINST;
+        if (votes < 0) {
+            busiestRoute = route;
+            votes = 0;
+        }
+    }
+
+    /** Whether that route's appends would wait here behind those of another, for which the node is too slow. */
+    boolean wouldHoldUp(long route) {
+        return route != busiestRoute
+                && votes >= MOST_VOTES / 2
+                && window.isQueued()
+                && isWaiting()
+                && !backoff.isProbing();
     }
 
     void removeIf(Predicate<PartitionQueue> chosen) {
@@ -80,7 +113,14 @@ final class Outbox {
     }
 
     boolean canSend() {
-        return !queues.isEmpty() && (backoff.isProbing() ? window.unanswered() == 0 : window.hasRoom());
+        return !queues.isEmpty() && (backoff.isProbing() ? window.unanswered() == 0 : hasRoom());
+    }
+
+    /** A request takes only one batch of a topic, so a very busy one needs more requests than others do. */
+    private boolean hasRoom() {
+        return window.hasRoom()
+                || (window.unanswered() < PartitionQueue.WINDOW
+                        && queues.element().hasFullBatchWaiting());
     }
 
     /** A relay couldn't make such requests any fuller. A backlog doesn't count if the owner's slowness made it, for then all clients have one. */
@@ -100,12 +140,13 @@ final class Outbox {
     /** Puts one batch from each of the first queues on the flight, which must be sent unless it stays empty. */
     void load(InFlightRequest flight, long wallMillis) {
         int bytes = 0;
+        int requeued = 0;
         if (backoff.isProbing()) {
             window.startSlowly();
         }
-        int most = backoff.isProbing() ? MAX_PROBE_TOPICS : window.topicsPerRequest();
-        // Direct ones too: they are mainly for fresh advice, and a large one would wait its turn.
-        int full = relays.areAdvised() ? window.bytesPerRelayedRequest() : RequestWindow.MAX_BYTES;
+        int most = backoff.isProbing() ? MAX_PROBE_TOPICS : window.topicsPerRequest(queues.size());
+        int full = relays.areAdvised() && flight.via() == null ? window.bytesBesideRelays() : RequestWindow.MAX_BYTES;
+        PartitionQueue unfinished = null;
         for (int left = Math.min(queues.size(), most); left > 0 && bytes < full; left--) {
             PartitionQueue queue = queues.remove();
             queue.outbox = null;
@@ -114,9 +155,18 @@ final class Outbox {
                 flight.batches().add(batch);
                 bytes += batch.maxBytes();
             }
-            if (queue.canSend()) {
+            if (unfinished == null && window.sharesBacklog() && queue.hasFullBatchWaiting() && queue.canSend()) {
+                unfinished = queue;
+                left = Math.min(left + 1, queues.size() + 1 - requeued);
+            } else if (queue.canSend()) {
                 add(queue);
+                requeued++;
             }
+        }
+        // Its next turn would come only after all the others', by when it would have more than another batch.
+        if (unfinished != null) {
+            unfinished.outbox = this;
+            queues.addFirst(unfinished);
         }
         urgent &= !queues.isEmpty();
         if (bytes > 0) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
@@ -18,6 +19,8 @@ final class PartitionQueue {
     /** Nodes remember the offsets of this many batches, so only the window's first so many are sent, and any of them can be repeated. */
     static final int WINDOW = 5;
 
+    private static final long BEHIND_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     final PartitionRef partition;
     final long hash;
     private final ProducerPositions positions;
@@ -25,10 +28,11 @@ final class PartitionQueue {
     private final List<Batch> window = new ArrayList<>(2);
     private @Nullable PendingAppend firstWaiting;
     private @Nullable PendingAppend lastWaiting;
+    private long waitingBytes;
     private ProducerPosition next;
 
     /** Lowered while the topic refuses batches for their size, since it may have a limit of its own. */
-    private int batchLimitBytes = Batch.FULL_BYTES;
+    private int batchLimitBytes = Batch.MAX_BYTES;
 
     /** The numbering can't go on. Nothing is sent until every attempt has ended, and then it starts afresh. */
     private boolean broken;
@@ -41,6 +45,8 @@ final class PartitionQueue {
 
     // Where the Appender keeps the queue.
     int node;
+    long route;
+    boolean inQuietLane;
 
     @Nullable
     Outbox outbox;
@@ -64,6 +70,7 @@ final class PartitionQueue {
             lastWaiting.next = append;
         }
         lastWaiting = append;
+        waitingBytes += append.size();
     }
 
     List<Batch> window() {
@@ -79,6 +86,10 @@ final class PartitionQueue {
         positions.remember(hash, next);
     }
 
+    boolean hasFullBatchWaiting() {
+        return waitingBytes >= Batch.FULL_BYTES;
+    }
+
     boolean canSend() {
         return !resting && placeToSend() >= 0;
     }
@@ -87,7 +98,7 @@ final class PartitionQueue {
     Batch send(InFlightRequest flight, long wallMillis) {
         int place = placeToSend();
         if (place == window.size()) {
-            window.add(cut(wallMillis));
+            window.add(cut(flight.sentAtNanos(), wallMillis));
         }
         Batch batch = window.get(place);
         batch.flight = flight;
@@ -117,9 +128,11 @@ final class PartitionQueue {
         return firstWaiting != null && window.size() < WINDOW && !next.isExhausted() ? window.size() : -1;
     }
 
-    private Batch cut(long wallMillis) {
+    private Batch cut(long nowNanos, long wallMillis) {
+        boolean isBehind = firstWaiting != null && nowNanos - firstWaiting.acceptedAtNanos > BEHIND_NANOS;
+        int limit = isBehind ? batchLimitBytes : Math.min(batchLimitBytes, Batch.FULL_BYTES);
         Batch batch = new Batch(this, next, wallMillis);
-        while (firstWaiting != null && batch.offer(firstWaiting, batchLimitBytes)) {
+        while (firstWaiting != null && batch.offer(firstWaiting, limit)) {
             removeFirstWaiting(firstWaiting);
         }
         next = next.after(batch.appends.size());
@@ -129,6 +142,7 @@ final class PartitionQueue {
     private void removeFirstWaiting(PendingAppend first) {
         firstWaiting = first.next;
         first.next = null;
+        waitingBytes -= first.size();
         if (firstWaiting == null) {
             lastWaiting = null;
         }
@@ -169,7 +183,7 @@ final class PartitionQueue {
         } else if (batch.sentAsFirst || !isBehindDoubtedBatch(batch)) {
             batch.isTooLarge = true;
             // It may have been the only record that was too large.
-            batchLimitBytes = Batch.FULL_BYTES;
+            batchLimitBytes = Batch.MAX_BYTES;
             giveUp(batch, reason);
         }
     }

@@ -24,13 +24,18 @@ final class RelayChoice {
     private static final int MAX_FAILURES = 2;
 
     private static final long CONNECT_WITHIN_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-    private static final int NONE = -1;
+    static final int NONE = -1;
 
     private final long clientSeed;
     private final Map<Integer, Long> failedAtNanos = new HashMap<>();
     private Relayed.Advice advice = Relayed.Advice.DIRECT;
     private long advisedAtNanos;
     private int chosen = NONE;
+    private int nextBest = NONE;
+
+    /** The relay that the owner has stopped naming, which serves until the connection to the chosen one is open. */
+    private int former = NONE;
+
     private long chosenAtNanos;
     private boolean relaying;
     private int failures;
@@ -50,7 +55,13 @@ final class RelayChoice {
         if (direct.toRelays().isReady(chosen)) {
             chosenAtNanos = nowNanos;
             relaying = true;
+            former = NONE;
             return new Relay(chosen, advice.ticket());
+        }
+        if (former != NONE
+                && nowNanos - chosenAtNanos < CONNECT_WITHIN_NANOS
+                && direct.toRelays().isReady(former)) {
+            return new Relay(former, advice.ticket());
         }
         if (nowNanos - chosenAtNanos > ADVICE_LIFE_NANOS) {
             avoid(chosen, nowNanos);
@@ -83,11 +94,19 @@ final class RelayChoice {
             return;
         }
         failures = 0;
+        List<Integer> before = advice.relays();
         advice = Objects.requireNonNullElse(given, Relayed.Advice.DIRECT);
         advisedAtNanos = nowNanos;
-        if (!advice.relays().contains(chosen)) {
+        // A relay that is new in the list must get its share of the clients.
+        if (chosen == NONE || !advice.relays().equals(before)) {
+            former = relaying && former == NONE ? chosen : former;
             choose(nowNanos);
         }
+    }
+
+    /** Whom this client would turn to if its relay failed, or {@link #NONE}. */
+    int nextBest() {
+        return nextBest;
     }
 
     /** The advice stands. The ordinary watch on the owner's connection takes over the doubt. */
@@ -103,14 +122,20 @@ final class RelayChoice {
 
     private void choose(long nowNanos) {
         chosen = NONE;
+        nextBest = NONE;
         chosenAtNanos = nowNanos;
         if (!advice.relays().isEmpty()) {
             failedAtNanos.values().removeIf(at -> nowNanos - at > AVOIDED_NANOS);
-            chosen = advice.relays().stream()
-                    .filter(relay -> !failedAtNanos.containsKey(relay))
-                    .max(Comparator.comparingLong(relay -> HashCommon.murmurHash3(clientSeed + relay)))
-                    .orElse(NONE);
+            chosen = bestBesides(NONE);
+            nextBest = bestBesides(chosen);
         }
+    }
+
+    private int bestBesides(int taken) {
+        return advice.relays().stream()
+                .filter(relay -> relay != taken && !failedAtNanos.containsKey(relay))
+                .max(Comparator.comparingLong(relay -> HashCommon.murmurHash3(clientSeed + relay)))
+                .orElse(NONE);
     }
 
     /** The advice for each node that is taking topics over from this owner, which holds until that node gives its own. */
@@ -134,6 +159,7 @@ final class RelayChoice {
 
     private void avoid(int relay, long nowNanos) {
         failedAtNanos.put(relay, nowNanos);
+        former = relay == former ? NONE : former;
         if (relay == chosen) {
             choose(nowNanos);
             chosen = ++failures < MAX_FAILURES ? chosen : NONE;

@@ -3,9 +3,14 @@ package io.cleave.client.internal.append;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.client.internal.append.Writer.Written;
+import io.cleave.client.internal.transport.Transport;
 import io.cleave.client.model.ModelNetwork;
+import io.cleave.core.protocol.Relayed;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Node 0 owns everything, and names nodes 1 and 2 as its relays. */
@@ -68,6 +73,26 @@ class RelayChoiceTest {
         network.roundTrip(0);
 
         assertThat(writer.unfinished).isEqualTo(39);
+    }
+
+    @Test
+    void aRelayThatIsNoLongerNamedServesUntilTheNextIsConnected() {
+        RelayChoice choice = new RelayChoice(1);
+        Set<Integer> connected = new HashSet<>(Set.of(1));
+        Transport transport = (Transport) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Transport.class},
+                (self, method, arguments) ->
+                        method.getName().equals("isReady") ? connected.contains((Integer) arguments[0]) : self);
+        Relayed.Ticket ticket = new Relayed.Ticket(1, 0);
+        choice.answered(null, new Relayed.Advice(List.of(1), ticket), 0);
+        RelayChoice.Relay first = choice.pick(transport, 0);
+
+        choice.answered(first, new Relayed.Advice(List.of(2), ticket), 0);
+        assertThat(choice.pick(transport, 0)).isEqualTo(new RelayChoice.Relay(1, ticket));
+
+        connected.add(2);
+        assertThat(choice.pick(transport, 0)).isEqualTo(new RelayChoice.Relay(2, ticket));
     }
 
     @Test

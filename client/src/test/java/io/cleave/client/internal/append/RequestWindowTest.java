@@ -11,11 +11,11 @@ class RequestWindowTest {
     @Test
     void requestsShrinkWhileANodeIsOverloadedAndGrowWhenItRecovers() {
         roundTrips(100, 200);
-        assertThat(window.topicsPerRequest()).isEqualTo(RequestWindow.MAX_TOPICS);
+        assertThat(window.topicsPerRequest(100_000)).isEqualTo(RequestWindow.MAX_TOPICS);
         roundTrips(10, 2000);
-        assertThat(window.topicsPerRequest()).isEqualTo(RequestWindow.MIN_TOPICS);
+        assertThat(window.topicsPerRequest(100_000)).isEqualTo(RequestWindow.MIN_TOPICS);
         roundTrips(100, 10);
-        assertThat(window.topicsPerRequest()).isEqualTo(RequestWindow.MAX_TOPICS);
+        assertThat(window.topicsPerRequest(100_000)).isEqualTo(RequestWindow.MAX_TOPICS);
     }
 
     @Test
@@ -24,7 +24,7 @@ class RequestWindowTest {
         window.sent();
         window.sent();
         assertThat(window.hasRoom()).isFalse();
-        assertThat(window.topicsPerRequest()).isEqualTo(RequestWindow.MIN_TOPICS);
+        assertThat(window.topicsPerRequest(100_000)).isEqualTo(RequestWindow.MIN_TOPICS);
     }
 
     private void roundTrips(int count, long millis) {

@@ -2,11 +2,38 @@ package io.cleave.client.internal.append;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.client.internal.append.Writer.Written;
+import io.cleave.client.model.ModelNetwork;
+import io.cleave.core.ring.Ring;
+import io.cleave.core.ring.TopicNames;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SlowNodeTest {
     private final Writer writer = new Writer(Duration.ofSeconds(10));
+
+    @Test
+    void aQuietPartitionsAppendDoesNotWaitBehindThoseOfABusyOneOnTheSameNode() {
+        Ring ring = writer.cluster.ring();
+        String quiet = IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> "quiet-" + i)
+                .filter(topic -> !ring.routeOf(TopicNames.hash(topic)).equals(ring.routeOf(TopicNames.hash("busy"))))
+                .findFirst()
+                .orElseThrow();
+        for (int i = 0; i < 30; i++) {
+            writer.append("busy");
+            writer.pass(Duration.ofMillis(i < 20 ? 1 : 250));
+            writer.network.roundTrip(0);
+        }
+        Written waiting = writer.append("busy");
+
+        Written passing = writer.append(quiet);
+        writer.network.roundTrip(ModelNetwork.ASIDE);
+
+        assertThat(passing.isAcknowledged()).isTrue();
+        assertThat(waiting.isAcknowledged()).isFalse();
+    }
 
     @Test
     void aWellFilledRequestDoesNotWaitOutTheLongerGap() {

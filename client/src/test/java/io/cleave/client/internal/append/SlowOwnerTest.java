@@ -55,12 +55,21 @@ class SlowOwnerTest implements ClientListener {
     }
 
     @Test
-    void aFrozenRelayIsLeftAfter600Millis() {
+    void aFrozenRelayIsLeftWithinAFewRoundTripsSinceTheOtherAnswers() {
         owner.frozen.add(1);
         write(1000);
 
-        assertThat(worstWaitMillis).isBetween(600L, 620L);
+        assertThat(worstWaitMillis).isBetween(60L, 150L);
         assertThat(written - acknowledged).isLessThan(10 * APPENDS_PER_MILLI);
+        assertThat(owner.directMessages).isZero();
+    }
+
+    @Test
+    void relaysThatAllStallTogetherAreKept() {
+        owner.frozen.addAll(List.of(1, 2));
+        write(500);
+
+        assertThat(failedAttempts).isZero();
         assertThat(owner.directMessages).isZero();
     }
 

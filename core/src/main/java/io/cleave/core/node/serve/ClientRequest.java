@@ -1,6 +1,5 @@
 package io.cleave.core.node.serve;
 
-import java.util.function.Predicate;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.OwnerState;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,16 +1,16 @@
 package io.cleave.core.node.serve;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.Objects;
-import java.util.Comparator;
 import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.OwnerState;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Requests that are held until their range is adopted, until the table is as new as their ring, or while the log is

@@ -71,7 +71,9 @@ final class PartitionLines {
             waitingBytes += held.lines.isEmpty() ? held.request.appendBytes() : 0;
             held.lines = new ArrayList<>(held.lines);
             held.lines.add(local);
-            lines.computeIfAbsent(local, absent -> new Line(local, levelBytes)).requests.add(held);
+            lines.computeIfAbsent(local, absent -> new Line(local, levelBytes))
+                    .requests
+                    .add(held);
         }
         return false;
     }
@@ -114,7 +116,8 @@ final class PartitionLines {
     boolean areCurrent() {
         return lines.keySet().stream()
                 .allMatch(local -> local.isServing()
-                        && local.equals(state.partitionOf(local.partition().range().first())));
+                        && local.equals(
+                                state.partitionOf(local.partition().range().first())));
     }
 
     /** Empties every line into a collection, in which a request may then be several times. */

@@ -1,8 +1,8 @@
 package io.cleave.server.kafka.memory;
 
-import io.cleave.core.node.serve.Crowding;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.cleave.core.node.serve.Crowding;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;

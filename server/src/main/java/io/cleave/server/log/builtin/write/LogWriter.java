@@ -157,6 +157,11 @@ public final class LogWriter implements Logs.Writer {
     }
 
     @Override
+    public int mostBytesUnderWay() {
+        return budget.windowBytes();
+    }
+
+    @Override
     public List<RoundTrip> copyRoundTrips() {
         return copyRoundTrips;
     }
