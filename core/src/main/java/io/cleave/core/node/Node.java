@@ -96,14 +96,7 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         catchUp = new RingFetcher(environment);
         stages = new StageMeter(latencies, environment.clock());
         run = environment.random().nextLong();
-        relays = new Relays(
-                settings.relayAbove(),
-                settings.relayBytes(),
-                run,
-                environment.network(),
-                environment.clock(),
-                latencies,
-                this);
+        relays = new Relays(settings, environment, run, latencies, this);
         nextHeartbeatNanos = environment.clock().nanos();
         heardFromCoordinatorNanos = nextHeartbeatNanos;
     }
@@ -157,12 +150,6 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
     public long gathersUntilNanos() {
         Owner current = owner();
         return current == null ? Long.MIN_VALUE : current.state.log.gathersUntilNanos();
-    }
-
-    /** See {@link OwnLog#backlogBytes}. */
-    public long logBacklogBytes() {
-        Owner current = owner();
-        return current == null ? 0 : current.state.log.backlogBytes();
     }
 
     public Crowding crowding() {

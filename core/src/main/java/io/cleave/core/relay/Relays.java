@@ -2,6 +2,8 @@ package io.cleave.core.relay;
 
 import io.cleave.core.Clock;
 import io.cleave.core.metrics.NodeLatencies;
+import io.cleave.core.node.state.NodeEnvironment;
+import io.cleave.core.node.state.NodeSettings;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.protocol.Relayed;
 import io.cleave.core.ring.Address;
@@ -17,17 +19,16 @@ public final class Relays {
 
     /** @param run a random number */
     public Relays(
-            int relayAbove,
-            int relayBytes,
+            NodeSettings settings,
+            NodeEnvironment environment,
             long run,
-            Network network,
-            Clock clock,
             NodeLatencies totals,
             RelayReceiver.Owner owner) {
-        this.clock = clock;
+        Network network = environment.network();
+        clock = environment.clock();
         this.owner = owner;
-        advisor = new RelayAdvisor(relayAbove, clock.nanos(), totals.relayRoundTrips());
-        sender = new RelaySender(network, clock, run, relayBytes, totals.relayWaits());
+        advisor = new RelayAdvisor(settings.relayAbove(), clock.nanos(), totals.relayRoundTrips());
+        sender = new RelaySender(network, clock, run, settings.relayBytes(), totals.relayWaits());
         receiver = new RelayReceiver(network, clock, owner);
     }
 

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -29,9 +30,10 @@ class CrowdedLogTest {
     @Test
     void aQuietPartitionPassesTheBacklogWhichKeepsItsOrder() {
         Scenario.idle(0, null, SHAPE, s -> {
-            NodeHost owner = sendBacklog(s);
-            owner.call(broker ->
-                    broker.append(Broker.NO_RING, List.of(batch(quiet, 0)), results -> answered.add("quiet")));
+            sendBacklog(
+                    s,
+                    broker ->
+                            broker.append(Broker.NO_RING, List.of(batch(quiet, 0)), results -> answered.add("quiet")));
             s.await("all are answered", () -> answered.size() == BACKLOG + 1);
 
             assertThat(answered.indexOf("quiet")).isLessThan(5);
@@ -46,9 +48,8 @@ class CrowdedLogTest {
     @Test
     void aRequestForBothIsServedInEachOnesOrderAndAnsweredOnce() {
         Scenario.idle(0, null, SHAPE, s -> {
-            NodeHost owner = sendBacklog(s);
             List<Appended> results = new ArrayList<>();
-            owner.call(broker -> {
+            sendBacklog(s, broker -> {
                 broker.append(Broker.NO_RING, List.of(batch(hot, BACKLOG), batch(quiet, 0)), results::addAll);
                 broker.append(Broker.NO_RING, List.of(batch(quiet, 1)), results::addAll);
             });
@@ -63,13 +64,15 @@ class CrowdedLogTest {
     @Test
     void noOtherKindOfRequestPassesTheAppendsOfItsPartition() {
         Scenario.idle(0, null, SHAPE, s -> {
-            NodeHost owner = sendBacklog(s);
-            long end = s.awaitAnswer(answer -> owner.call(broker -> broker.readState(
-                    Broker.NO_RING,
-                    owner.nanos(),
-                    List.of(PartitionRef.named(hot)),
-                    results -> answer.accept(
-                            Objects.requireNonNull(results.get(0).view()).end()))));
+            long end = s.awaitAnswer(answer -> sendBacklog(
+                    s,
+                    broker -> broker.readState(
+                            Broker.NO_RING,
+                            s.ownerOf(hot).nanos(),
+                            List.of(PartitionRef.named(hot)),
+                            results -> answer.accept(
+                                    Objects.requireNonNull(results.get(0).view())
+                                            .end()))));
 
             assertThat(end).isEqualTo(BACKLOG);
         });
@@ -78,7 +81,7 @@ class CrowdedLogTest {
     @Test
     void whatStillWaitsWhenTheLogIsLostIsRefused() {
         Scenario.idle(0, null, SHAPE, s -> {
-            s.wire.cut(sendBacklog(s).address(), SimulatedNetwork.LOGS);
+            s.wire.cut(sendBacklog(s, broker -> {}).address(), SimulatedNetwork.LOGS);
             s.await("all are answered", () -> answered.size() >= BACKLOG);
 
             assertThat(hotResults).hasSize(BACKLOG);
@@ -88,7 +91,7 @@ class CrowdedLogTest {
         });
     }
 
-    private NodeHost sendBacklog(Scenario s) {
+    private NodeHost sendBacklog(Scenario s, Consumer<Broker> then) {
         Partition first = s.table().partitions().get(0);
         Partition second = s.table().partitions().stream()
                 .filter(other -> other.id() != first.id() && other.owner().equals(first.owner()))
@@ -97,11 +100,14 @@ class CrowdedLogTest {
         hot = s.spareTopicIn(first.range());
         quiet = s.spareTopicIn(second.range());
         NodeHost owner = s.ownerOf(hot);
-        owner.call(broker -> IntStream.range(0, BACKLOG)
-                .forEach(sequence -> broker.append(Broker.NO_RING, List.of(batch(hot, sequence)), results -> {
-                    answered.add("hot");
-                    hotResults.addAll(results);
-                })));
+        owner.call(broker -> {
+            IntStream.range(0, BACKLOG)
+                    .forEach(sequence -> broker.append(Broker.NO_RING, List.of(batch(hot, sequence)), results -> {
+                        answered.add("hot");
+                        hotResults.addAll(results);
+                    }));
+            then.accept(broker);
+        });
         return owner;
     }
 

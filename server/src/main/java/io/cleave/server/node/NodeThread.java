@@ -146,7 +146,7 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
         serve(relaysTasks, node);
         long dueAt = node.tick();
         long now = System.nanoTime();
-        dueAt = Math.min(dueAt, bulk.update(node.logBacklogBytes(), node.crowding(), now));
+        dueAt = Math.min(dueAt, bulk.update(node.crowding(), now));
         long gathersUntil = Math.min(node.gathersUntilNanos(), now + lingerNanos);
         gathering = gathersUntil > now;
         wakeAtNanos = gathering ? Math.min(dueAt, gathersUntil) : dueAt;

@@ -1,10 +1,12 @@
 package io.cleave.core.node.serve;
 
 /**
- * The appends that wait on a node because its log has enough under way.
+ * What waits for a node's log.
  *
- * @param waitNanos how long the oldest has waited
+ * @param writtenBytes see {@link io.cleave.core.log.OwnLog#backlogBytes}
+ * @param heldBytes of the appends that wait for their turn, because the log has enough under way
+ * @param waitNanos how long the oldest of those has waited
  */
-public record Crowding(long bytes, long waitNanos) {
-    public static final Crowding NONE = new Crowding(0, 0);
+public record Crowding(long writtenBytes, long heldBytes, long waitNanos) {
+    public static final Crowding NONE = new Crowding(0, 0, 0);
 }

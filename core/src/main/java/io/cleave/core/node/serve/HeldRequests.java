@@ -87,9 +87,11 @@ public final class HeldRequests {
         return awaitsLog && !untried.isEmpty() ? nowNanos - untried.element().enteredAtNanos : 0;
     }
 
-    /** The appends that wait because the log is crowded. */
     Crowding crowding(long nowNanos) {
-        return lines.isEmpty() ? Crowding.NONE : new Crowding(lines.waitingBytes(), lines.longestWaitNanos(nowNanos));
+        long written = state.log.backlogBytes();
+        return written == 0 && lines.isEmpty()
+                ? Crowding.NONE
+                : new Crowding(written, lines.waitingBytes(), lines.longestWaitNanos(nowNanos));
     }
 
     /** Must follow every change in what can be served, before any other request enters. */

@@ -88,9 +88,9 @@ public final class BulkAppends {
     }
 
     /** For the node's thread. Returns when it must be called again at the latest. */
-    public synchronized long update(long logBacklogBytes, Crowding crowding, long nowNanos) {
-        long othersBytes = Math.max(0, crowding.bytes() - unansweredBytes);
-        backlogBytes = logBacklogBytes + crowding.bytes() - 2 * othersBytes;
+    public synchronized long update(Crowding crowding, long nowNanos) {
+        long othersBytes = Math.max(0, crowding.heldBytes() - unansweredBytes);
+        backlogBytes = crowding.writtenBytes() + crowding.heldBytes() - 2 * othersBytes;
         long large = MIN_BYTES * Math.max(1, crowding.waitNanos() / WAIT_PER_MIN_BYTES_NANOS);
         if (large != largeFromBytes) {
             largeFromBytes = large;

@@ -27,15 +27,15 @@ class BulkAppendsTest {
 
     @Test
     void whileTheLogIsBehindSmallAppendsPassAndLargeOnesTakeTurns() {
-        bulk.update(WINDOW, Crowding.NONE, beganNanos);
+        bulk.update(new Crowding(WINDOW, 0, 0), beganNanos);
         assertThat(passes("first", WINDOW)).isFalse();
         assertThat(passes("second", WINDOW)).isFalse();
         assertThat(passes("small", BulkAppends.MIN_BYTES - 1)).isTrue();
 
-        bulk.update(WINDOW / 2, Crowding.NONE, beganNanos);
+        bulk.update(new Crowding(WINDOW / 2, 0, 0), beganNanos);
         assertThat(granted).containsExactly("first");
         bulk.arrived(0);
-        bulk.update(WINDOW / 2, Crowding.NONE, beganNanos);
+        bulk.update(new Crowding(WINDOW / 2, 0, 0), beganNanos);
         assertThat(granted).containsExactly("first", "second");
     }
 
@@ -45,22 +45,22 @@ class BulkAppendsTest {
         assertThat(passes("next", WINDOW)).isFalse();
         assertThat(updateWanted).isTrue();
 
-        long dueAt = bulk.update(0, Crowding.NONE, beganNanos);
+        long dueAt = bulk.update(new Crowding(0, 0, 0), beganNanos);
         assertThat(granted).isEmpty();
         assertThat(dueAt).isLessThanOrEqualTo(System.nanoTime() + BulkAppends.MAX_TRANSIT_NANOS);
-        bulk.update(0, Crowding.NONE, dueAt);
+        bulk.update(new Crowding(0, 0, 0), dueAt);
         assertThat(granted).containsExactly("next");
     }
 
     @Test
     void aWriterThatHasFallenALittleBehindOvertakesAFloodButCannotStarveIt() {
-        bulk.update(WINDOW, Crowding.NONE, beganNanos);
+        bulk.update(new Crowding(WINDOW, 0, 0), beganNanos);
         for (int flood = 0; flood < 64; flood++) {
             passes("flood", 1 << 20);
         }
         passes("behind", 16 << 10);
         for (int turn = 0; turn < 2000 && Collections.frequency(granted, "flood") < 64; turn++) {
-            bulk.update(WINDOW - 1, Crowding.NONE, beganNanos);
+            bulk.update(new Crowding(WINDOW - 1, 0, 0), beganNanos);
             bulk.arrived(0);
             if (granted.get(turn).equals("behind")) {
                 passes("behind", 16 << 10);
@@ -74,10 +74,10 @@ class BulkAppendsTest {
     void largeAppendsGetHalfOfAQueueThatSmallOnesHaveMade() {
         int small = 4 << 20;
         int large = 0;
-        for (bulk.update(0, new Crowding(small, 0), beganNanos); passes("large", 1 << 20); ) {
+        for (bulk.update(new Crowding(0, small, 0), beganNanos); passes("large", 1 << 20); ) {
             bulk.arrived(1 << 20);
             large += 1 << 20;
-            bulk.update(0, new Crowding(small + large, 0), beganNanos);
+            bulk.update(new Crowding(0, small + large, 0), beganNanos);
         }
 
         assertThat(large).isBetween(small, small + (1 << 20));
@@ -86,7 +86,7 @@ class BulkAppendsTest {
     @Test
     void requestsThatHaveGrownWithTheWaitAreNotLarge() {
         bulk.arrived(4 << 20);
-        bulk.update(0, new Crowding(4 << 20, 500_000_000), beganNanos);
+        bulk.update(new Crowding(0, 4 << 20, 500_000_000), beganNanos);
 
         assertThat(passes("busy", 100 << 10)).isTrue();
         assertThat(passes("flood", 1 << 20)).isFalse();
