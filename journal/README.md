@@ -14,7 +14,7 @@ the rejected designs that they held are gone.
 | bad disks | [bookies](distrusting-bookies.md), [what a loss leaves](what-a-loss-leaves.md), [store members](store-disks.md), [a store that goes back](store-rollback.md), [refusing a stock ZooKeeper](own-members-only.md), [witnesses of a loss](witnesses-of-a-loss.md), [noticing a lost one](store-member-health.md), [reused addresses and missing volumes](identity.md), [repair](repair.md), [its pace](repair-pace.md), [filling a new disk](evening-disks.md), [overload and new ledgers](roll-storms.md), [knowing that a copy is whole](whole-copies.md), [torn writes](torn-writes.md) |
 | forgetting | [retention](retention.md), [who may change it](changing-retention.md), [rounds of expiry](rounds.md), [holding records for backups](holding-for-backups.md), [deliveries of records that have gone](deliveries-and-gone-records.md), [polling the owners](polling-owners.md), [full disks](full-disks.md), [long chains](long-chains.md), [sharing the chains out](sharing-chains.md), [deleting topics](deleting-topics.md), [ordering late requests at the owner](ordering-at-the-owner.md), [requests after a pause](requests-after-a-pause.md), [topic settings](topic-settings.md), [archives and compaction](archives.md), [producers](producers.md) |
 | operating | [status, alerts and a quiet start](monitoring.md), [the console and the commands](console-and-commands.md) |
-| upgrades | [formats that can change](formats.md), [the second level and the frozen folders](format-level-2.md) |
+| upgrades | [formats that can change](formats.md), [the second level and the frozen folders](format-level-2.md), [no longer running beside older builds](older-builds.md) |
 | the code | [names and layout](names-and-layout.md) |
 | clients | [the protocol](client-protocol.md), [the Java client](client.md), [the gateway](gateway.md), [limits that locked stock clients out](stock-client-limits.md), [carriers](carriers.md), [feeds](feeds.md), [transactions](transactions.md), [their participants](participants.md), [ends through a gateway](ends-through-a-gateway.md), [readers](readers.md), [reading a backlog](catch-up-reads.md), [consumer groups](consumer-groups.md), [other people's clients](other-clients.md), [playing against Kafka](playing-against-kafka.md), [topic partitions and ids](topic-partitions.md), [listing topics](listing-topics.md), [listing groups](listing-groups.md), [metadata in an outage](metadata-in-an-outage.md), [access control](access-control.md), [tenants](tenants.md), [unauthenticated connections](unauthenticated-connections.md) |
 | speed | [the baseline](baseline.md), [the comparison with Kafka and Pulsar](comparison.md), [what made writers wait](tail-latency.md), [untidy traffic and owners short of CPU](untidy-traffic.md), [appends that travel alone](lone-appends.md), [higher rates](higher-rates.md), [half a million a second](half-a-million-a-second.md), [400 nodes on many machines](scale.md) and [on one](crowded-machine.md), [a cutover among them](cutover-at-scale.md), [one with no core to spare](cold-destination.md), [losing the hot machine](hot-machine-loss.md), [one that touches two nodes](route-versions.md), [from the client to the owner](client-to-owner.md), [what a split's worst second waits for](worst-second.md) |
@@ -96,6 +96,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Metadata shows a growth that isn't finished](bugs/half-grown-topic-is-shown.md) | fixed |
 | [A confirmed edit of `cleanup.policy` is dropped beside another](bugs/concurrent-policy-edit-lost.md) | fixed |
 | [A home that is cut off from the other nodes keeps its kafkajs clients](bugs/cut-off-home-strands-kafkajs.md) | fixed |
+| [A short cut leaves kafkajs without a home, and a later move loses records](bugs/kafkajs-without-a-home.md) | fixed |
+| [A Java producer's sends hang after a slow failover](bugs/java-producer-strands-sends.md) | fixed |
 | [A Sarama group that begins at the oldest record could be given the end as its starting point](bugs/oldest-group-starts-at-end.md) | fixed |
 | [A secret that is given in the wrong place can be repeated in the complaint](bugs/complaints-quote-secrets.md) | fixed |
 | [`cleave mirror check` can call a compacted topic's copy whole after the topic was made anew](bugs/mirror-check-trusts-old-notes.md) | fixed |
@@ -328,6 +330,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A release that was unpacked over another ran with the libraries of both](bugs/release-unpacked-over-another.md) | fixed |
 | [A running store member reloaded a damaged log, stayed trusted, and the store lost commits](bugs/reload-trusts-damaged-log.md) | fixed |
 | [A late write by repair called a copy whole after its damage had been reported](bugs/repair-overwrites-damage-report.md) | fixed |
+| [A suspected source was told to replay its own log](bugs/suspect-replays-itself.md) | fixed |
+| [One late machine among many turned the hot nodes' short timeout off everywhere](bugs/one-late-machine-slows-all.md) | fixed |
 | [On a slow link, an heir's replay started again and again](bugs/replay-never-ends.md) | fixed |
 | [A store member that restarted with a replaced member's old address stayed out](bugs/restart-during-member-move.md) | fixed |
 | [After a restore, a topic came back empty if its former owner had made 1,024 more hand-overs](bugs/restore-after-many-hand-overs.md) | fixed |
