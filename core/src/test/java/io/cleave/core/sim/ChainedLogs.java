@@ -27,7 +27,7 @@ final class ChainedLogs implements LogLayer {
 
     ChainedLogs(Cluster cluster) {
         this.cluster = cluster;
-        entries = new FakeLogs(cluster.world, cluster.wire, cluster.store::table, cluster.shape);
+        entries = new FakeLogs(cluster.world, cluster.wire, cluster.store::table);
     }
 
     @Override

@@ -42,7 +42,7 @@ public final class Cluster {
     private final boolean verifiesStore;
 
     Cluster(World world, ClusterShape shape) {
-        this(world, shape, cluster -> new FakeLogs(world, cluster.wire, cluster.store::table, shape));
+        this(world, shape, cluster -> new FakeLogs(world, cluster.wire, cluster.store::table));
     }
 
     /** @param logLayer is given a cluster that has only its world, shape, wire and store so far */
@@ -60,6 +60,7 @@ public final class Cluster {
         this.world = world;
         this.shape = shape;
         wire = new SimulatedNetwork(world);
+        wire.mostBytesToLogs = shape.mostBytesUnderWay();
         store = new FakeStore(world, wire);
         stores = new Stores(this);
         meanings = new TableMeanings(world);

@@ -46,7 +46,7 @@ final class FakeLogWriter implements Logs.Writer {
 
     @Override
     public int mostBytesUnderWay() {
-        return logs.mostBytesUnderWay;
+        return wire.mostBytesToLogs;
     }
 
     @Override

@@ -70,10 +70,7 @@ final class FakeLogs implements LogLayer {
     Consumer<Host> onAppend = writer -> {};
     private boolean historyGivenUp;
 
-    final int mostBytesUnderWay;
-
-    FakeLogs(World world, SimulatedNetwork wire, Supplier<Table> committed, ClusterShape shape) {
-        mostBytesUnderWay = shape.mostBytesUnderWay();
+    FakeLogs(World world, SimulatedNetwork wire, Supplier<Table> committed) {
         this.world = world;
         this.wire = wire;
         this.committed = committed;
@@ -106,11 +103,7 @@ final class FakeLogs implements LogLayer {
 
     /** As when the only ledger of a dead writer's log was on disks that are given up. */
     void loseWhole(Incarnation writer) {
-        FakeLog log = log(writer.logId());
-        log.durable = 0;
-        log.replayFrom = 0;
-        log.closed = true;
-        log.cutShort = true;
+        log(writer.logId()).loseWhole();
         losses.giveUpAtOnce(writer.logId());
     }
 
@@ -122,8 +115,7 @@ final class FakeLogs implements LogLayer {
                 log.durable = world.chance(0.5) ? earlier : world.random.nextInt(earlier, log.durable);
                 log.entries.subList(log.durable, log.entries.size()).clear();
                 log.replayFrom = log.durable == 0 ? 0 : Math.min(log.replayFrom, replayFromAt(logId, log.durable - 1));
-                log.closed = true;
-                log.endedByRestore = true;
+                log.endByRestore();
             }
         });
     }
@@ -332,9 +324,7 @@ final class FakeLogs implements LogLayer {
 
             @Override
             public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
-                if (searches && log(logId).endedByRestore && entry >= log(logId).durable) {
-                    // A search may find a directory of blocks that a restore has cut off. The real log answers the
-                    // same.
+                if (searches && log(logId).lostToRestore(entry)) {
                     return CompletableFuture.failedFuture(new LostEntryException(logId, entry));
                 }
                 byte[] record = record(logId, entry, position);

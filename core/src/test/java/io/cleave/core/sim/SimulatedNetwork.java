@@ -26,6 +26,9 @@ public final class SimulatedNetwork {
         }
     }
 
+    /** How much one writer may have under way. */
+    int mostBytesToLogs = Integer.MAX_VALUE;
+
     private final World world;
     private final Map<Address, Host> hosts = new HashMap<>();
     private final List<Direction> cuts = new ArrayList<>();
