@@ -36,6 +36,7 @@ public final class RelayTags {
         return in == null ? null : new Relayed.Ticket(in.getLong(), in.getLong());
     }
 
+    /** Without its hot ranges, which have a tag of their own. */
     public static Relayed.@Nullable Advice adviceIn(List<RawTaggedField> fields) {
         ByteBuffer in = find(Tags.RELAY_ADVICE, fields);
         if (in == null) {
@@ -50,7 +51,7 @@ public final class RelayTags {
         while (in.remaining() >= Integer.BYTES) {
             relays.add(in.getInt());
         }
-        return new Relayed.Advice(relays, ticket, destinations);
+        return new Relayed.Advice(relays, ticket, destinations, List.of());
     }
 
     private static ByteBuffer put(Relayed.Ticket ticket, ByteBuffer out) {

@@ -41,6 +41,9 @@ public final class Tags {
     /** In a Produce request: the 16 bytes of a ticket. The node is to relay the request to the owner that issued it. */
     public static final int RELAY_TICKET = 10_006;
 
+    /** In a Produce response: the owner's partitions that have most of its load, each as two hashes. Its others needn't wait behind them. */
+    public static final int HOT_RANGES = 10_008;
+
     /**
      * With {@link #RING_VERSION} in a Produce, Fetch or ListOffsets request, as 8 bytes: the last version of that ring which gave
      * the owner a route. The owner must have reached this one. Without it, the owner must have reached the ring's own.

@@ -2,6 +2,7 @@ package io.cleave.client.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.common.RangeTags;
 import io.cleave.common.RelayTags;
 import io.cleave.common.Tags;
 import io.cleave.core.Clock;
@@ -51,6 +52,7 @@ public final class ModelCluster implements Clock {
     private int sessionIds;
     private long nanos;
     private boolean recommendsRelays;
+    private List<HashRange> hot = List.of();
 
     @Override
     public long nanos() {
@@ -100,6 +102,11 @@ public final class ModelCluster implements Clock {
         recommendsRelays = true;
     }
 
+    /** From now on each owner says that this topic's partition has most of its load. */
+    public void nameAsHot(String topic) {
+        hot = List.of(ring.routeOf(TopicNames.hash(topic)).range());
+    }
+
     boolean recommendsRelays() {
         return recommendsRelays;
     }
@@ -131,6 +138,9 @@ public final class ModelCluster implements Clock {
                         .toList();
                 response.unknownTaggedFields()
                         .add(RelayTags.of(new Relayed.Advice(others, new Relayed.Ticket(owner, nanos))));
+            }
+            if (!hot.isEmpty()) {
+                response.unknownTaggedFields().add(RangeTags.of(Tags.HOT_RANGES, hot));
             }
             return response;
         }

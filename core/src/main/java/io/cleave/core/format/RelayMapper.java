@@ -152,6 +152,7 @@ final class RelayMapper {
                 .setAdvice(RelayProto.RelayAdvice.newBuilder()
                         .addAllRelays(answers.advice().relays())
                         .setTicket(toProto(answers.advice().ticket()))
+                        .addAllHot(map(answers.advice().hot(), RingMapper::toProto))
                         .addAllDestinations(map(answers.advice().destinations(), RelayMapper::toProto)));
         for (Appended result : answers.results()) {
             if (result.outcome() != Outcome.OK || !result.twin().isEmpty()) {
@@ -197,7 +198,8 @@ final class RelayMapper {
                 new Relayed.Advice(
                         List.copyOf(proto.getAdvice().getRelaysList()),
                         fromProto(proto.getAdvice().getTicket()),
-                        map(proto.getAdvice().getDestinationsList(), RelayMapper::fromProto)),
+                        map(proto.getAdvice().getDestinationsList(), RelayMapper::fromProto),
+                        map(proto.getAdvice().getHotList(), RingMapper::fromProto)),
                 proto.getSentAtNanos());
     }
 

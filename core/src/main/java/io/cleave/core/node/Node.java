@@ -461,9 +461,10 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         Address coordinator = table.leader().peer();
         feedTrouble = current == null ? "" : current.deliveryTrouble();
         if (current != null) {
-            Timings timings = stages.report(
-                    current.state.log.copyRoundTrips(),
-                    relays.advisor.roundTrips(environment.clock().nanos()));
+            long now = environment.clock().nanos();
+            Timings timings = stages.report(current.state.log.copyRoundTrips(), relays.advisor.roundTrips(now));
+            relays.advisor.setHot(
+                    () -> current.loads.hotRanges(now), timings.stages().queueMicros());
             environment.network().send(coordinator, current.heartbeat(machineBusyPercent, timings));
             current.sweeps.report();
             if (leaving) {

@@ -1,5 +1,6 @@
 package io.cleave.core.protocol;
 
+import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.RingUpdate;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
@@ -21,12 +22,13 @@ public sealed interface Relayed extends Message {
      *
      * @param destinations tickets of the nodes that are taking topics over from this owner. With one, a client can follow its
      *     topics through the same relay, instead of sending a cold destination its first appends directly.
+     * @param hot the partitions that have most of the owner's load. If they have a queue, a client sends to its others another way.
      */
-    record Advice(List<Integer> relays, Ticket ticket, List<Ticket> destinations) {
+    record Advice(List<Integer> relays, Ticket ticket, List<Ticket> destinations, List<HashRange> hot) {
         public static final Advice DIRECT = new Advice(List.of(), new Ticket(0, 0));
 
         public Advice(List<Integer> relays, Ticket ticket) {
-            this(relays, ticket, List.of());
+            this(relays, ticket, List.of(), List.of());
         }
     }
 

@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /** Decides whether an owner's writers should go through relays, and through which. */
@@ -46,6 +47,8 @@ public final class RelayAdvisor {
 
     private static final int MAX_DESTINATIONS = 8;
 
+    private static final long QUEUED_MICROS = 15_000;
+
     private static final long PERIOD_NANOS = Duration.ofMillis(50).toNanos();
     private static final long COOLDOWN_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -69,6 +72,8 @@ public final class RelayAdvisor {
     private long relaysOfVersion = -1;
     private long relaysOfChanges;
     private List<Integer> relays = List.of();
+    private List<HashRange> hot = List.of();
+    private Relayed.Advice direct = Relayed.Advice.DIRECT;
     private Relayed.Advice advice = Relayed.Advice.DIRECT;
 
     public RelayAdvisor(int relayAbove, long nowNanos) {
@@ -94,6 +99,16 @@ public final class RelayAdvisor {
     /** The nodes that the lease holder says are slow. */
     public void avoid(List<Integer> slowNodes) {
         times.avoid(slowNodes);
+    }
+
+    /**
+     * Without relays the hot partitions are named only while appends queue, which spares every other answer the bytes.
+     *
+     * @param queueMicros how long appends have lately waited for their log entry
+     */
+    public void setHot(Supplier<List<HashRange>> ranges, long queueMicros) {
+        hot = busy || queueMicros > QUEUED_MICROS ? ranges.get() : List.of();
+        direct = new Relayed.Advice(List.of(), Relayed.Advice.DIRECT.ticket(), List.of(), hot);
     }
 
     public List<RoundTrip> roundTrips(long nowNanos) {
@@ -195,8 +210,9 @@ public final class RelayAdvisor {
                 ? new Relayed.Advice(
                         relays,
                         new Relayed.Ticket(self.logId(), nowNanos),
-                        destinations.values().stream().map(Destination::ticket).toList())
-                : Relayed.Advice.DIRECT;
+                        destinations.values().stream().map(Destination::ticket).toList(),
+                        hot)
+                : direct;
     }
 
     private boolean areSound(Table table) {

@@ -31,6 +31,7 @@ import java.util.random.RandomGenerator;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** Decides where and when appends are sent, and what is sent again. Each topic's order is its {@link PartitionQueue}'s affair. */
 public final class Appender implements Activity {
@@ -92,13 +93,10 @@ public final class Appender implements Activity {
         PartitionQueue queue = queues.get(append.partition);
         if (queue == null) {
             queue = new PartitionQueue(append.partition, positions, finished);
-            Route route = transport.ring().routeOf(queue.hash);
-            queue.node = route.node();
-            queue.route = route.range().first();
+            queue.node = transport.ring().routeOf(queue.hash).node();
             queues.put(queue.partition, queue);
         }
         queue.add(append);
-        outboxes.ordinary(queue.node).count(queue.route);
         enqueue(queue, false);
     }
 
@@ -160,10 +158,9 @@ public final class Appender implements Activity {
         Ring ring = transport.ring();
         endBackoffOfNewOwners(ring);
         for (PartitionQueue queue : List.copyOf(queues.values())) {
-            Route route = ring.routeOf(queue.hash);
-            queue.route = route.range().first();
-            if (route.node() != queue.node) {
-                queue.node = route.node();
+            int owner = ring.routeOf(queue.hash).node();
+            if (owner != queue.node) {
+                queue.node = owner;
                 queue.retries = 0;
                 abandonAttempts(queue);
             }
@@ -216,8 +213,8 @@ public final class Appender implements Activity {
     }
 
     private void enqueue(PartitionQueue queue, boolean urgent) {
-        if (queue.outbox == null && queue.canSend() && pacers.admits(queue)) {
-            Outbox outbox = outboxFor(queue);
+        Outbox outbox = queue.outbox == null && queue.canSend() && pacers.admits(queue) ? outboxFor(queue) : null;
+        if (outbox != null) {
             if (outbox.isEmpty()) {
                 nonEmpty.add(outbox);
             }
@@ -229,7 +226,7 @@ public final class Appender implements Activity {
     }
 
     /** When a queue changes connection a batch may overtake another. The node refuses it, and it is sent again. */
-    private Outbox outboxFor(PartitionQueue queue) {
+    private @Nullable Outbox outboxFor(PartitionQueue queue) {
         if (carriers.contains(queue.hash)) {
             return outboxes.forCarrier(queue);
         }
@@ -307,6 +304,7 @@ public final class Appender implements Activity {
                 } else {
                     outbox.relays.directRequestLost();
                 }
+                outboxes.ordinary(outbox.node).noteHotRanges(response);
                 if (advice != null && !advice.destinations().isEmpty()) {
                     sources.add(outbox);
                 }

@@ -1,8 +1,13 @@
 package io.cleave.client.internal.append;
 
 import io.cleave.client.internal.transport.Transport;
+import io.cleave.common.RangeTags;
+import io.cleave.common.Tags;
+import io.cleave.core.ring.HashRange;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Predicate;
+import org.apache.kafka.common.protocol.ApiMessage;
 
 /** The queues that have something to send over one connection, and when its next request is due. */
 final class Outbox {
@@ -14,11 +19,6 @@ final class Outbox {
     private static final int PROMPT_ROUND_TRIP = 5;
 
     private static final int SLOWEST_ROUND_TRIP = 15;
-
-    /** One route has the node's traffic if it has over four fifths of the last appends. */
-    private static final int VOTES_AGAINST = 4;
-
-    private static final int MOST_VOTES = 32;
 
     /** What a connection to a node is for. */
     enum Lane {
@@ -37,8 +37,7 @@ final class Outbox {
     private final RequestWindow window = new RequestWindow();
     private long lastSentNanos = Long.MIN_VALUE;
     private long roundTripNanos;
-    private long busiestRoute;
-    private int votes;
+    private List<HashRange> hot = List.of();
     private boolean urgent;
     private boolean direct = true;
 
@@ -54,22 +53,14 @@ final class Outbox {
         queues.add(queue);
     }
 
-    /** Counts an append for this node, whichever lane it takes. A route is named by its first hash. */
-    void count(long route) {
-        votes = route == busiestRoute ? Math.min(MOST_VOTES, votes + 1) : votes - VOTES_AGAINST;
-        if (votes < 0) {
-            busiestRoute = route;
-            votes = 0;
-        }
+    /** For each of the node's answers, whichever lane it came by. */
+    void noteHotRanges(ApiMessage response) {
+        hot = window.isQueued() ? RangeTags.rangesIn(Tags.HOT_RANGES, response) : List.of();
     }
 
-    /** Whether that route's appends would wait here behind those of another, for which the node is too slow. */
-    boolean wouldHoldUp(long route) {
-        return route != busiestRoute
-                && votes >= MOST_VOTES / 2
-                && window.isQueued()
-                && isWaiting()
-                && !backoff.isProbing();
+    /** Whether appends to that hash would wait here behind those of another partition, for which the node is too slow. */
+    boolean wouldHoldUp(long hash) {
+        return !hot.isEmpty() && !backoff.isProbing() && hot.stream().noneMatch(range -> range.contains(hash));
     }
 
     void removeIf(Predicate<PartitionQueue> chosen) {

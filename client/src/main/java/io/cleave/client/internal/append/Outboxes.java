@@ -38,11 +38,18 @@ final class Outboxes {
         return outbox != null ? outbox : open(scouting, transport.aside(), node, Lane.ORDINARY);
     }
 
-    /** The ordinary one, unless another partition's appends queue there. A topic changes lane only while none of its batches could be overtaken. */
+    /**
+     * The ordinary one, unless another partition's appends queue there. Null if the topic must change lane, and
+     * first awaits the batches that it would overtake.
+     */
+    @Nullable
     Outbox forTopic(PartitionQueue queue) {
         Outbox usual = ordinary(queue.node);
-        if (!queue.hasAttemptUnderWay()) {
-            queue.inQuietLane = usual.wouldHoldUp(queue.route);
+        if (usual.wouldHoldUp(queue.hash) != queue.inQuietLane) {
+            if (queue.hasAttemptUnderWay()) {
+                return null;
+            }
+            queue.inQuietLane = !queue.inQuietLane;
         }
         Outbox outbox = queue.inQuietLane ? quiet.get(queue.node) : usual;
         return outbox != null ? outbox : open(quiet, transport.aside(), queue.node, Lane.QUIET);

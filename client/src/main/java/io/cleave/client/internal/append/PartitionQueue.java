@@ -45,7 +45,6 @@ final class PartitionQueue {
 
     // Where the Appender keeps the queue.
     int node;
-    long route;
     boolean inQuietLane;
 
     @Nullable

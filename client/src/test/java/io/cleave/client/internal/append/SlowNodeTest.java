@@ -21,6 +21,7 @@ class SlowNodeTest {
                 .filter(topic -> !ring.routeOf(TopicNames.hash(topic)).equals(ring.routeOf(TopicNames.hash("busy"))))
                 .findFirst()
                 .orElseThrow();
+        writer.cluster.nameAsHot("busy");
         for (int i = 0; i < 30; i++) {
             writer.append("busy");
             writer.pass(Duration.ofMillis(i < 20 ? 1 : 250));

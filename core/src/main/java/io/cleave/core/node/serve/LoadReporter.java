@@ -17,9 +17,11 @@ import io.cleave.core.table.Policy;
 import io.cleave.core.topic.Topic;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Puts what an owner's meters have counted into its heartbeats, about once a second. */
@@ -27,6 +29,9 @@ public final class LoadReporter {
     private static final long REPORT_NANOS = Duration.ofMillis(950).toNanos();
     private static final long BRISK_REPORT_NANOS = Duration.ofMillis(150).toNanos();
     private static final int HEAVIEST_NAMED = 5;
+    private static final double HOT_TIMES_THE_MEAN = 1.5;
+    private static final double HOT_SHARE = 0.75;
+    private static final int MOST_HOT = 8;
 
     /** Finding a name misses the CPU's caches, so of a period's light topics only about so many stand for them all. */
     private static final int NAMES_LOOKED_UP = 200;
@@ -71,6 +76,23 @@ public final class LoadReporter {
 
     public boolean isDue(long nowNanos) {
         return wanted || nowNanos - reportedAtNanos >= (isNearSplitLimit(nowNanos) ? BRISK_REPORT_NANOS : REPORT_NANOS);
+    }
+
+    /** The few partitions that have most of the node's load, or none if that is spread more evenly. */
+    public List<HashRange> hotRanges(long nowNanos) {
+        List<LocalPartition> served =
+                state.partitions().stream().filter(LocalPartition::isServing).toList();
+        ToDoubleFunction<LocalPartition> loadOf = local -> Math.max(
+                local.meter.lastReported().total(), local.meter.soFar(nowNanos).total());
+        double all = served.stream().mapToDouble(loadOf).sum();
+        List<LocalPartition> hot = served.stream()
+                .filter(local -> loadOf.applyAsDouble(local) > HOT_TIMES_THE_MEAN * all / served.size())
+                .sorted(Comparator.comparingDouble(loadOf).reversed())
+                .limit(MOST_HOT)
+                .toList();
+        return hot.stream().mapToDouble(loadOf).sum() < HOT_SHARE * all
+                ? List.of()
+                : hot.stream().map(local -> local.partition().range()).toList();
     }
 
     public Report report(long nowNanos) {

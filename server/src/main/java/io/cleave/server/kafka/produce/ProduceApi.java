@@ -1,6 +1,8 @@
 package io.cleave.server.kafka.produce;
 
+import io.cleave.common.RangeTags;
 import io.cleave.common.RelayTags;
+import io.cleave.common.Tags;
 import io.cleave.core.access.Permission;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.node.state.Broker;
@@ -286,6 +288,7 @@ public final class ProduceApi {
                 } else {
                     response.unknownTaggedFields().add(RelayTags.of(advice));
                 }
+                nameHotRanges(advice);
             }
             send();
         }
@@ -299,8 +302,15 @@ public final class ProduceApi {
             }
             if (answer.advice() != null) {
                 response.unknownTaggedFields().add(RelayTags.of(answer.advice()));
+                nameHotRanges(answer.advice());
             }
             send();
+        }
+
+        private void nameHotRanges(Relayed.Advice advice) {
+            if (!advice.hot().isEmpty()) {
+                response.unknownTaggedFields().add(RangeTags.of(Tags.HOT_RANGES, advice.hot()));
+            }
         }
 
         private void check(int place, PartitionRef partition, PartitionProduceData data) {
