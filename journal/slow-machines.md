@@ -44,6 +44,8 @@ One slow copy of three delays nothing. If a fifth of the machines are slow, thou
 | **two of three signs: slower than the quickest, slower than it was, and listed** | Chosen (`SlowCopies`). |
 | make slowness a cost in `Placement` | Among four machines it would move a copy to the writer's own, which trades safety for speed. It is only a preference among equally safe ensembles. |
 
+In a first run with a full link, the log left two healthy copies because the third's connection had got twice their share. So only a copy that has kept its own pace now serves as the yardstick.
+
 A chain holds 2,048 ledgers, and its limits double with every 256. So slowness may end eight ledgers in a row, and then one in 30 s times the square of that factor. By arithmetic, machines that are always noisy
 then add 256 ledgers in two hours, and 1,024 in a week. Precautions use only the upper half of that budget.
 

@@ -5,6 +5,7 @@ import io.cleave.core.metrics.Slowness;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -13,7 +14,7 @@ import java.util.concurrent.TimeUnit;
  * Decides which of a ledger's bookies answer, but too slowly to keep. One does no harm by itself, since the two others make each entry
  * durable. It is left as a precaution, so that a second doesn't hold the log up. Two are left at once.
  *
- * <p>A bookie is slow if two of three signs say so: it is slower than the ledger's quickest, it is slower than it has been, and the
+ * <p>A bookie is slow if two of three signs say so: it is slower than another that keeps its pace, it is slower than it has been, and the
  * lease holder lists it. A far zone shows only the first, and a log that has become busy or a writer that is slow itself only the second.
  */
 final class SlowCopies {
@@ -51,12 +52,16 @@ final class SlowCopies {
         hasMeasured = true;
         leftAt.values().removeIf(then -> now - then > SHUN_NANOS);
 
-        long quickest = trips.stream().mapToLong(RoundTrip::micros).min().orElse(0);
+        trips.forEach(trip -> bestMicros.merge(trip.node(), trip.micros(), Math::min));
+        // Connections share a full link unevenly, so a copy that has slowed down too is no yardstick.
+        OptionalLong quickest = trips.stream()
+                .filter(trip -> !hasSlowed(trip))
+                .mapToLong(RoundTrip::micros)
+                .min();
         Set<Integer> slow = new TreeSet<>();
         for (RoundTrip trip : trips) {
-            long best = bestMicros.merge(trip.node(), trip.micros(), Math::min);
-            int signs = (Slowness.isSlow(trip.micros(), quickest) ? 1 : 0)
-                    + (Slowness.isSlow(trip.micros(), best) ? 1 : 0)
+            int signs = (quickest.isPresent() && Slowness.isSlow(trip.micros(), quickest.getAsLong()) ? 1 : 0)
+                    + (hasSlowed(trip) ? 1 : 0)
                     + (listed.contains(trip.node()) ? 1 : 0);
             if (signs >= 2) {
                 slow.add(trip.node());
@@ -64,6 +69,10 @@ final class SlowCopies {
             }
         }
         slowSince.keySet().retainAll(slow);
+    }
+
+    private boolean hasSlowed(RoundTrip trip) {
+        return Slowness.isSlow(trip.micros(), bestMicros.getOrDefault(trip.node(), trip.micros()));
     }
 
     /** The present ledger's bookies that should be left now, if there are better ones. */

@@ -64,6 +64,14 @@ class SlowCopiesTest {
     }
 
     @Test
+    void soAreCopiesThatShareTheWritersFullLinkUnevenly() {
+        run(1000, node -> 1);
+        run(20_000, node -> node == 1 ? 15 : 60);
+
+        assertThat(rolls).isZero();
+    }
+
+    @Test
     void theLeaseHoldersWordSettlesADoubtAndGuidesTheChoice() {
         policy.slowCopies().avoid(IntStream.range(2, 18).boxed().toList());
         run(100, node -> node == 1 || node >= 18 ? 1 : 15);
