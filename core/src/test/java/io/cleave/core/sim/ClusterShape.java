@@ -44,6 +44,20 @@ public record ClusterShape(
         return limits.checkpointBytes() % 3 == 0 ? 1 + limits.checkpointBytes() % 500 : Integer.MAX_VALUE;
     }
 
+    /** Its nodes take partitions from logs, and serve them before they have rewritten them. */
+    ClusterShape continuingLogs() {
+        return new ClusterShape(
+                nodes,
+                machines,
+                coordinators,
+                partitions,
+                topics,
+                gossipDelay,
+                limits.continuingLogs(true),
+                patience.followingFrom(1),
+                formatLevel);
+    }
+
     static final Duration CHECKPOINT_AGE = Duration.ofSeconds(3);
 
     /** For scripted scenarios. */

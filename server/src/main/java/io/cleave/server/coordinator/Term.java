@@ -13,6 +13,7 @@ import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
 import io.cleave.server.admin.Candidate.Standing;
 import io.cleave.server.config.Config;
+import io.cleave.server.config.Continuing;
 import io.cleave.server.config.Setting;
 import io.cleave.server.context.ProcessContext;
 import io.cleave.server.health.ClusterSymptoms;
@@ -286,7 +287,8 @@ final class Term implements AutoCloseable {
                 config.duration(Setting.SPLIT_DEADLINE),
                 config.number(Setting.FOUNDING_NODES),
                 config.number(Setting.HOT_ABOVE),
-                config.number(Setting.FOLLOW_ABOVE));
+                config.number(Setting.FOLLOW_ABOVE),
+                Continuing.FOLLOW_TOPICS);
     }
 
     @Override

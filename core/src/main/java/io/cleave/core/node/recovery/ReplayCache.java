@@ -6,15 +6,19 @@ import io.cleave.core.log.Logs;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.ring.HashRanges;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Tenure;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,39 +34,32 @@ public final class ReplayCache {
     /** In a full restart a log can't be closed until its bookies are back, and hundreds of nodes are asking the store. */
     private static final long PREVIOUS_LOG_RETRY_NANOS = Duration.ofMillis(500).toNanos();
 
+    /** A range that is on its way asks for its replay much more often. */
+    private static final long NEEDED_NANOS = Duration.ofMillis(500).toNanos();
+
     private static final int MAX_LOGS_READ_AHEAD = 4;
 
-    private static final class Archive {
-        /** Belongs to the background while it is being read. */
-        Replay replay;
+    /** How soon a range that is on its way from a live writer may be waited for. */
+    public enum Need {
+        LATER(Duration.ofMillis(100)),
+        SOON(Duration.ofMillis(10)),
+        NOW(Duration.ofMillis(10));
 
-        boolean reading;
-        boolean whole;
-        boolean wasReadAhead;
-        long failures;
-        String failure = "";
-        long wantedAtNanos;
-        long retryAtNanos = Long.MIN_VALUE;
+        private final long restNanos;
 
-        /** Once the log is being closed, the table says which ranges are wanted, and warnings no longer do. */
-        boolean closing;
-
-        Archive(Incarnation writer) {
-            replay = new Replay(writer.logId(), List.of());
-        }
-
-        /** A replay that ran ahead for long has counted what it gave up once for each checkpoint. */
-        boolean isWorthRepeatingFor(HashRange range) {
-            long lacking = replay.limit.lackingBytes(range);
-            return lacking > 0 && (wasReadAhead || replay.limit.hasRoomFor(lacking));
-        }
-
-        void restartWith(List<HashRange> ranges) {
-            replay = new Replay(replay.logId(), ranges);
-            whole = false;
-            wasReadAhead = false;
+        Need(Duration rest) {
+            restNanos = rest.toNanos();
         }
     }
+
+    /**
+     * How far a live log has been read for one range.
+     *
+     * @param replay null while it is being read
+     * @param bytes how much has been replayed
+     * @param wakeAtNanos when to ask again, unless a read ends
+     */
+    public record Followed(@Nullable Replay replay, long bytes, boolean isCaughtUp, long wakeAtNanos) {}
 
     private final NodeEnvironment environment;
     private final Supplier<List<HashRange>> incoming;
@@ -70,6 +67,10 @@ public final class ReplayCache {
     private final Replayer replayer;
     private final RangeRewinder rewinder;
     private final Map<Incarnation, Archive> archives = new HashMap<>();
+
+    /** Of live logs, for ranges on their way here that the first replay of the same log lacks. */
+    private final List<Archive> further = new ArrayList<>();
+
     private List<PreviousLog> previousLogs = List.of();
     private String lastFailure = "";
 
@@ -110,7 +111,7 @@ public final class ReplayCache {
             archive.restartWith(incoming.get());
         }
         if (!archive.whole && !archive.reading && environment.clock().nanos() >= archive.retryAtNanos) {
-            read(evicted, archive, true, reportOf(evicted, archive));
+            readClosed(evicted, archive, reportOf(evicted, archive));
         }
     }
 
@@ -155,7 +156,7 @@ public final class ReplayCache {
             if (!archive.whole
                     && !archive.reading
                     && environment.clock().nanos() - PREVIOUS_LOG_RETRY_NANOS >= archive.retryAtNanos) {
-                read(log.writer(), archive, true, reportOf(log.writer(), archive));
+                readClosed(log.writer(), archive, reportOf(log.writer(), archive));
             }
         }
     }
@@ -168,7 +169,7 @@ public final class ReplayCache {
             idleOrNot.replay.window.hurry();
         }
         if (archive != null) {
-            read(writer, archive, false, reportOf(writer, archive));
+            readLive(writer, archive, 0, reportOf(writer, archive));
         }
     }
 
@@ -177,13 +178,70 @@ public final class ReplayCache {
         Archive archive = idleArchive(writer, ranges);
         if (archive != null) {
             archive.replay.window.followerReads();
-            read(writer, archive, false, whenRead);
+            readLive(writer, archive, 0, whenRead);
         }
         return archive != null;
     }
 
+    /**
+     * Keeps the replay of a live log close behind its writer, for a range that is on its way from there. A follower's replay serves
+     * if it has the range.
+     *
+     * @param entries if not 0, so many are known to be durable, and no more are needed
+     */
+    public Followed follow(Incarnation writer, HashRange range, Need need, long entries) {
+        Archive archive = archiveFor(writer, range);
+        archive.wantedAtNanos = environment.clock().nanos();
+        archive.neededUntilNanos = archive.wantedAtNanos + NEEDED_NANOS;
+        long now = environment.clock().nanos();
+        long target = !archive.reading && archive.replay.next() < entries ? entries : 0;
+        long restNanos = archive.pursuit.hasFailed() ? RETRY_NANOS : target > 0 ? 0 : need.restNanos;
+        long dueAt = archive.pursuit.endedAtNanos() + restNanos;
+        if (!archive.reading && dueAt <= now && (entries == 0 || !archive.replay.reaches(entries))) {
+            archive.replay.window.destinationReads(need == Need.NOW);
+            readLive(writer, archive, target, () -> {});
+        }
+        return new Followed(
+                archive.reading ? null : archive.replay,
+                archive.replay.bytes(),
+                archive.pursuit.isCaughtUp(now),
+                archive.reading ? Long.MAX_VALUE : dueAt);
+    }
+
+    /** A replay that lacks the range isn't begun again, since another range may be about to need it. */
+    private Archive archiveFor(Incarnation writer, HashRange range) {
+        List<Archive> ofWriter = Stream.concat(Stream.ofNullable(archives.get(writer)), further.stream())
+                .filter(each -> each.replay.logId() == writer.logId())
+                .toList();
+        return ofWriter.stream().filter(each -> each.suits(range)).findFirst().orElseGet(() -> {
+            Archive archive = new Archive(writer);
+            archive.restartWith(incoming.get().stream()
+                    .filter(each -> ofWriter.stream().noneMatch(other -> other.suits(each)))
+                    .toList());
+            archive.isForIncoming = true;
+            if (archives.putIfAbsent(writer, archive) != null) {
+                further.add(archive);
+            }
+            return archive;
+        });
+    }
+
+    private boolean isNeeded(Archive archive) {
+        return environment.clock().nanos() < archive.neededUntilNanos;
+    }
+
+    /** Drops all other ranges from a live log's replay, and says whether it could do so now. */
+    boolean keepOnly(Incarnation writer, HashRanges kept) {
+        Archive archive = archives.get(writer);
+        if (archive != null && !archive.reading && !archive.closing) {
+            archive.replay.keepOnly(kept);
+        }
+        return archive == null || !archive.reading;
+    }
+
     void discardReadAhead(Incarnation writer) {
-        archives.computeIfPresent(writer, (unused, archive) -> archive.closing || archive.reading ? archive : null);
+        archives.computeIfPresent(
+                writer, (unused, archive) -> archive.closing || archive.reading || isNeeded(archive) ? archive : null);
     }
 
     /** Null if it is being read or closed, or if there is no room for it. */
@@ -196,6 +254,9 @@ public final class ReplayCache {
             return null;
         }
         if (!ranges.stream().allMatch(archive.replay::covers)) {
+            if (isNeeded(archive)) {
+                return null;
+            }
             archive.restartWith(ranges);
         }
         return archive;
@@ -203,6 +264,9 @@ public final class ReplayCache {
 
     /** A whole replay is kept while any partition is on its way in, since that may yet need it. */
     public void release(boolean taking) {
+        if (!further.isEmpty()) {
+            further.removeIf(archive -> !archive.reading && !isNeeded(archive));
+        }
         if (!archives.isEmpty()) {
             long now = environment.clock().nanos();
             archives.values()
@@ -230,38 +294,73 @@ public final class ReplayCache {
         return archive;
     }
 
-    private void read(Incarnation writer, Archive archive, boolean toTheEnd, Runnable whenRead) {
+    /** @param entries how many to read, or 0 for as many as the bookies say are durable */
+    private void readLive(Incarnation writer, Archive archive, long entries, Runnable whenRead) {
         Replay sofar = archive.replay;
-        archive.reading = true;
-        archive.wasReadAhead |= !toTheEnd;
+        // What couldn't be read may be gone for good, and then only a later checkpoint helps.
+        boolean hasFailed = archive.pursuit.hasFailed();
+        archive.wasReadAhead = true;
+        archive.pursuit.began(environment.clock().nanos());
         allotRoom(writer, archive);
-        (toTheEnd
-                        ? environment.logs().close(writer.logId())
-                        : environment.logs().knownDurable(writer.logId()))
-                .thenCompose(end -> toTheEnd ? replayToTheEnd(sofar, end) : replayer.keepUp(sofar, end))
-                .whenCompleteAsync(
-                        Bugs.guarded((replay, failure) -> {
-                            archive.reading = false;
-                            if (replay != null) {
-                                archive.whole = toTheEnd;
-                                reportGaps(writer, replay);
-                            } else if (toTheEnd) {
-                                failed(writer, archive, failure);
-                            }
-                            whenRead.run();
-                        }),
-                        environment.mailbox());
+        CompletableFuture<Long> durable = entries > 0
+                ? CompletableFuture.completedFuture(entries)
+                : environment.logs().knownDurable(writer.logId());
+        afterRead(
+                archive,
+                durable.thenCompose(end -> (hasFailed ? replayer.advance(sofar, end) : replayer.keepUp(sofar, end))
+                        .thenApply(replay -> end)),
+                (end, failure) -> {
+                    archive.pursuit.ended(
+                            end != null && end > 0, environment.clock().nanos());
+                    whenRead.run();
+                });
+    }
+
+    private void readClosed(Incarnation writer, Archive archive, Runnable whenRead) {
+        Replay sofar = archive.replay;
+        allotRoom(writer, archive);
+        afterRead(
+                archive,
+                environment.logs().close(writer.logId()).thenCompose(end -> replayToTheEnd(sofar, end)),
+                (replay, failure) -> {
+                    if (replay != null) {
+                        archive.whole = true;
+                        reportGaps(writer, replay);
+                    } else {
+                        failed(writer, archive, failure);
+                    }
+                    whenRead.run();
+                });
+    }
+
+    private <T> void afterRead(Archive archive, CompletableFuture<T> read, BiConsumer<@Nullable T, Throwable> ended) {
+        archive.reading = true;
+        read.whenCompleteAsync(
+                Bugs.guarded((value, failure) -> {
+                    archive.reading = false;
+                    ended.accept(value, failure);
+                }),
+                environment.mailbox());
     }
 
     private CompletableFuture<Replay> replayToTheEnd(Replay sofar, long end) {
         Logs logs = environment.logs();
         return replayer.advance(sofar, end)
                 .thenCompose(whole -> logs.mayBeCutShort(whole.logId())
-                        ? new EarlierHolders(logs, replayer, whole).find().thenApply(whole::withEarlier)
+                        ? withEarlierHolders(whole, end)
                         : CompletableFuture.completedFuture(whole))
                 .exceptionallyCompose(failure -> LostEntryException.caused(failure)
                         ? new Salvage(replayer, sofar, end).runWithEarlierHolders(logs)
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    /** The changes to a continued range have to be applied again, to what its earlier holder had. */
+    private CompletableFuture<Replay> withEarlierHolders(Replay cutShort, long end) {
+        return !cutShort.hasOpenContinuation() || end < cutShort.next()
+                ? new EarlierHolders(environment.logs(), replayer, cutShort)
+                        .find()
+                        .thenApply(cutShort::withEarlier)
+                : new Salvage(replayer, cutShort, end).runWithEarlierHolders(environment.logs());
     }
 
     private void reportGaps(Incarnation writer, Replay replay) {

@@ -434,7 +434,8 @@ public final class ProduceApi {
                                 new NodeEndpoint()
                                         .setNodeId(leader.node())
                                         .setHost(leader.address().host())
-                                        .setPort(leader.address().port()),
+                                        .setPort(leader.address().port())
+                                        .setRack(leader.rack()),
                                 leader.epoch()));
             }
         }
