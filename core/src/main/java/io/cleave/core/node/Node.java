@@ -9,6 +9,9 @@ import io.cleave.core.load.Delivery;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.metrics.NodeLatencies;
 import io.cleave.core.metrics.NodeStatus;
+import io.cleave.core.metrics.StageMeter;
+import io.cleave.core.metrics.Timings;
+import io.cleave.core.node.serve.Crowding;
 import io.cleave.core.node.serve.RequestHandler;
 import io.cleave.core.node.serve.RingFetcher;
 import io.cleave.core.node.state.Broker;
@@ -23,10 +26,9 @@ import io.cleave.core.protocol.Quotas;
 import io.cleave.core.protocol.Relayed;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
-import io.cleave.core.relay.RelayAdvisor;
 import io.cleave.core.relay.RelayReceiver;
-import io.cleave.core.relay.RelaySender;
 import io.cleave.core.relay.Relaying;
+import io.cleave.core.relay.Relays;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.FormatLevel;
@@ -70,9 +72,8 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
     private final NodeEnvironment environment;
     private final RingFetcher catchUp;
     private final NodeLatencies latencies = new NodeLatencies();
-    private final RelayAdvisor advisor;
-    private final RelaySender relaySender;
-    private final RelayReceiver relayReceiver;
+    private final StageMeter stages;
+    private final Relays relays;
     private Table table = Table.UNSEEDED;
     private @Nullable Owner owner;
     private Map<Long, Long> acknowledgedBefore = Map.of();
@@ -94,10 +95,9 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         this.settings = settings;
         this.environment = environment;
         catchUp = new RingFetcher(environment);
+        stages = new StageMeter(latencies, environment.clock());
         run = environment.random().nextLong();
-        advisor = new RelayAdvisor(settings.relayAbove(), environment.clock().nanos());
-        relaySender = new RelaySender(environment.network(), environment.clock(), run, settings.relayBytes());
-        relayReceiver = new RelayReceiver(environment.network(), environment.clock(), this);
+        relays = new Relays(settings, environment, run, latencies, this);
         nextHeartbeatNanos = environment.clock().nanos();
         heardFromCoordinatorNanos = nextHeartbeatNanos;
     }
@@ -133,6 +133,10 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         return latencies;
     }
 
+    public StageMeter stages() {
+        return stages;
+    }
+
     /** What holds a feed up here, in words for an operator, or nothing. Any thread may call this too. */
     public String feedTrouble() {
         return feedTrouble;
@@ -149,10 +153,9 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         return current == null ? Long.MIN_VALUE : current.state.log.gathersUntilNanos();
     }
 
-    /** See {@link OwnLog#backlogBytes}. */
-    public long logBacklogBytes() {
+    public Crowding crowding() {
         Owner current = owner();
-        return current == null ? 0 : current.state.log.backlogBytes();
+        return current == null ? Crowding.NONE : current.handler.crowding();
     }
 
     /** Whether the coordinator that it knows of has stopped answering, so that the store should be asked for news. */
@@ -214,8 +217,12 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         Owner current = owner();
         if (message instanceof Control.LookAt look && acceptsFence(from, look.fence())) {
             heardFromCoordinatorNanos = environment.clock().nanos();
+            relays.advisor.avoid(look.slowNodes());
+            if (current != null) {
+                current.state.log.avoid(look.slowNodes());
+            }
             heartbeatNanos = TimeUnit.MILLISECONDS.toNanos(Control.LookAt.heartbeatMsFor(look.nodeTimeoutMs()));
-            advisor.setMeanAppends(look.meanAppends());
+            relays.advisor.setMeanAppends(look.meanAppends());
             if (look.version() > table.version()) {
                 environment.network().send(from, new Gossip.Behind(table.version()));
             }
@@ -239,23 +246,19 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
             current.follower.follow(order);
         } else if (message instanceof Handover handover && current != null) {
             if (handover instanceof Handover.Pull pull) {
-                advisor.destinationHeard(
+                relays.advisor.destinationHeard(
                         pull.destination(),
                         pull.destinationNanos(),
                         environment.clock().nanos());
             }
             current.receive(from, handover);
-        } else if (message instanceof Relayed.Requests requests) {
-            if (current != null) {
-                advisor.relayHeard(requests, environment.clock().nanos(), table, current.state.self);
+        } else if (message instanceof Relayed relayed) {
+            if (current != null && relayed instanceof Relayed.Requests requests) {
                 current.state.topics.prefetch(requests.appends());
             }
-            relayReceiver.receive(from, requests);
+            relays.receive(from, relayed);
         } else if (message instanceof Quotas.TopicGrants grants && current != null) {
             current.quotas.receive(grants);
-        } else if (message instanceof Relayed.Answers answers) {
-            relaySender.receive(answers);
-
         } else if (message instanceof Directory.ListTopics question) {
             if (current == null) {
                 environment.network().send(from, question.refusal());
@@ -270,13 +273,10 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
     /** Does what is due, and returns when it must be called again at the latest. */
     public long tick() {
         Owner current = owner();
-        long wakeAt = Math.min(relaySender.step(), current == null ? Long.MAX_VALUE : current.step());
+        long wakeAt = Math.min(relays.sender.step(), current == null ? Long.MAX_VALUE : current.step());
         long now = environment.clock().nanos();
         if (current != null) {
-            if (relayReceiver.isBehind()) {
-                advisor.keepRelays(now);
-            }
-            advisor.tick(now, table, current.state.self);
+            relays.advise(current.state.self, now);
         }
         if (now >= nextHeartbeatNanos || (current != null && current.hasNews())) {
             // A copy is resumed from its last report, so that mustn't be old.
@@ -286,7 +286,7 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
                 report(current);
             }
         }
-        return Math.min(Math.min(wakeAt, catchUp.step(table)), nextHeartbeatNanos);
+        return Math.min(Math.min(wakeAt, catchUp.step(table)), stages.running(now, nextHeartbeatNanos));
     }
 
     @Override
@@ -300,19 +300,19 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         if (handler == null) {
             answer.accept(Collections.nCopies(appends.size(), RequestHandler.REFUSED_APPEND));
         } else {
-            advisor.count(appends);
+            relays.advisor.count(appends);
             handler.append(ringVersion, arrivedAtNanos, appends, answer);
         }
     }
 
     @Override
     public Relayed.Advice advice() {
-        return owner() == null ? Relayed.Advice.DIRECT : advisor.advice();
+        return owner() == null ? Relayed.Advice.DIRECT : relays.advisor.advice();
     }
 
     @Override
     public void relay(Relayed.Request request, Consumer<Relaying.Answer> answer) {
-        relaySender.add(request, table, answer);
+        relays.sender.add(request, table, answer);
     }
 
     @Override
@@ -341,7 +341,7 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
     public void manage(List<TopicOrder> orders, Consumer<List<TopicResult>> answer) {
         for (TopicOrder order : orders) {
             if (order.action() == TopicAction.DELETE) {
-                relayReceiver.deleting(order.partition().hash());
+                relays.receiver.deleting(order.partition().hash());
             }
         }
         Owner current = owner();
@@ -461,7 +461,11 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         Address coordinator = table.leader().peer();
         feedTrouble = current == null ? "" : current.deliveryTrouble();
         if (current != null) {
-            environment.network().send(coordinator, current.heartbeat(machineBusyPercent));
+            long now = environment.clock().nanos();
+            Timings timings = stages.report(current.state.log.copyRoundTrips(), relays.advisor.roundTrips(now));
+            relays.advisor.setHot(
+                    () -> current.loads.hotRanges(now), timings.stages().queueMicros());
+            environment.network().send(coordinator, current.heartbeat(machineBusyPercent, timings));
             current.sweeps.report();
             if (leaving) {
                 environment.network().send(coordinator, new Control.Leaving(current.state.self));
