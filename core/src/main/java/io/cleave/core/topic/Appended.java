@@ -3,7 +3,8 @@ package io.cleave.core.topic;
 /**
  * The answer to an {@link Append}: if it is OK, the offset of its first record. See also {@link #overlaps}.
  *
- * @param twin with {@link Outcome#NAME_COLLIDES}, the topic that has the hash already; otherwise empty
+ * @param twin with {@link Outcome#NAME_COLLIDES}, the topic that has the hash already. With a carrier's other refusals, the key that
+ *     caused them. Otherwise empty
  * @param appendTime what its records have just been stamped with, or {@link #NO_TIME}
  * @param addedByCopies 0, unless a carrier or a feed copies the records, uncompressed and with about so many bytes added
  */
@@ -36,6 +37,18 @@ public record Appended(Outcome outcome, long offset, String twin, long appendTim
 
     public Appended copiedWith(int addedBytes) {
         return new Appended(outcome, offset, twin, appendTime, addedBytes);
+    }
+
+    /**
+     * Other outcomes than these are no fault of the key's.
+     *
+     * @param record the place of the key's first record in the batch, or -1
+     */
+    public static Appended becauseOfKey(Outcome outcome, String key, int record) {
+        return switch (outcome) {
+            case NO_MEMBER, TOO_LARGE, TOO_MANY_TOPICS, TOPIC_QUOTA_EXCEEDED -> new Appended(outcome, record, key);
+            default -> without(outcome);
+        };
     }
 
     public static Appended collidingWith(String twin) {

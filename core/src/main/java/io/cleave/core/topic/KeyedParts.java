@@ -5,8 +5,8 @@ import io.cleave.core.ring.TopicNames;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** A carrier's batch, divided by the topics that its keys name. It has no parts unless the outcome is OK. */
-public record KeyedParts(Outcome outcome, List<Part> parts) {
+/** A carrier's batch, divided by the topics that its keys name. It has no parts unless the verdict is OK. */
+public record KeyedParts(Appended verdict, List<Part> parts) {
     /** Bounds the memory that one batch can take, however well it is compressed. */
     public static final int MAX_PARTS = 1 << 16;
 
@@ -16,8 +16,16 @@ public record KeyedParts(Outcome outcome, List<Part> parts) {
     @SuppressWarnings("ArrayRecordComponent")
     public record Part(PartitionRef member, int records, long maxTimestamp, byte[] batch) {}
 
+    public KeyedParts(Outcome outcome, List<Part> parts) {
+        this(Appended.without(outcome), parts);
+    }
+
     public static KeyedParts refused(Outcome outcome) {
         return new KeyedParts(outcome, List.of());
+    }
+
+    public Outcome outcome() {
+        return verdict.outcome();
     }
 
     /** A carrier's name is its members' prefix, so whoever may write to it may write to them. */
@@ -31,7 +39,7 @@ public record KeyedParts(Outcome outcome, List<Part> parts) {
             return this;
         }
         return new KeyedParts(
-                outcome,
+                verdict,
                 parts.stream()
                         .map(part -> new Part(
                                 part.member,

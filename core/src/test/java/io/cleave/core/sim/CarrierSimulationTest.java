@@ -81,7 +81,7 @@ class CarrierSimulationTest {
             assertThat(append(s, 0, -1)).isEqualTo(Appended.without(Outcome.NO_MEMBER));
             assertThat(s.manage(s.ownerOf("family.0"), TopicAction.CHECK, "family.0"))
                     .isEqualTo(Outcome.NO_SUCH_TOPIC);
-            assertThat(append(s, 0, 1)).isEqualTo(Appended.without(Outcome.TOO_LARGE));
+            assertThat(append(s, 0, 1)).isEqualTo(Appended.becauseOfKey(Outcome.TOO_LARGE, "family.1", -1));
             assertThat(append(s, 0, 2)).isEqualTo(new Appended(Outcome.OK, 0).copiedWith(2 * 61));
             assertThat(clients.read(0)).hasSize(1);
         });

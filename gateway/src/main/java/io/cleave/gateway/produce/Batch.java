@@ -49,7 +49,7 @@ final class Batch {
             // The refusal speaks only for the last attempt. The producer will meet it again if it retries.
             giveUp();
         } else {
-            answer.setLogAppendTimeMs(result.logAppendTimeMs());
+            answer.setLogAppendTimeMs(result.logAppendTimeMs()).setRecordErrors(result.recordErrors());
             finish(error, result.errorMessage(), result.baseOffset());
         }
         return false;

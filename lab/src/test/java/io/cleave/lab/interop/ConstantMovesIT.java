@@ -46,6 +46,7 @@ class ConstantMovesIT {
     private static final int PARTITIONS = 8;
     private static final int RECORDS_AT_ONCE = 40;
     private static final int METADATA_AGE_MS = 700;
+    private static final int DEFAULT_METADATA_AGE_MS = 300_000;
     private static final String SOURCE = "source";
     private static final Duration TIMEOUT = Stock.TIMEOUT.multipliedBy(2);
 
@@ -64,7 +65,8 @@ class ConstantMovesIT {
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
         Needs.interop();
         var spec = ClusterSpec.ofNodes(NODES).withStoreMembers(1).withPartitions(NODES);
-        spec = spec.with(Setting.NODE_TIMEOUT, "10m");
+        // No fault is coming. Such a timeout makes a new lease holder wait for six graces before it sees a node off.
+        spec = spec.with(Setting.NODE_TIMEOUT, "10m").with(Setting.GRACE, "3s");
         stock = new Stock(LocalCluster.start(folder.resolve("cluster"), spec));
         admin = stock.admin();
     }
@@ -133,6 +135,24 @@ class ConstantMovesIT {
             softly.assertThat(copier.read()).as("read by %s", copier).hasSize(count);
         }
         softly.assertThat(generations()).isEqualTo(generations);
+        softly.assertAll();
+    }
+
+    /** These producers wouldn't ask for their leaders by themselves before the node has gone. */
+    @Test
+    @Timeout(300)
+    void norWhenNodesAreStopped() throws Exception {
+        startStreams(DEFAULT_METADATA_AGE_MS);
+        awaitFirstRecords();
+
+        for (var node : stock.cluster().nodes().subList(0, 2)) {
+            node.stop();
+            node.start();
+            stock.cluster().awaitServing();
+        }
+
+        SoftAssertions softly = new SoftAssertions();
+        stopAndCheckProducers(softly);
         softly.assertAll();
     }
 

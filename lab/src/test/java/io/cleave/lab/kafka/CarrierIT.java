@@ -144,7 +144,15 @@ class CarrierIT {
                 assertThatThrownBy(() -> producer.send(new ProducerRecord<>("kept.", 0, bad, "lost"))
                                 .get())
                         .hasCauseInstanceOf(InvalidRecordException.class)
-                        .hasMessageContaining("carrier");
+                        .hasMessageContaining("carrier")
+                        .hasMessageContaining("key [" + bad + "]");
+            }
+            try (var lingering = stock.producer(Map.of("linger.ms", 60_000))) {
+                var good = lingering.send(new ProducerRecord<>("kept.", 0, "kept.1", "lost"));
+                var bad = lingering.send(new ProducerRecord<>("kept.", 0, "other.1", "lost"));
+                lingering.flush();
+                assertThatThrownBy(bad::get).hasCauseInstanceOf(InvalidRecordException.class);
+                assertThatThrownBy(good::get).hasMessageContaining("part of a batch");
             }
             assertThat(producer.send(new ProducerRecord<>("kept.", 0, 1234L, "kept.1", null, headers))
                             .get()

@@ -24,6 +24,10 @@ final class Arrival {
     /** Why it can't be stored, or OK. */
     Outcome obstacle = Outcome.OK;
 
+    /** The same with the key that causes it, if that is known. */
+    @Nullable
+    Appended blame;
+
     /** Whether what the owner did with it is durable. */
     boolean isConfirmed;
 
@@ -50,7 +54,8 @@ final class Arrival {
     void answer(Appended result) {
         if (!isAnswered) {
             isAnswered = true;
-            answer.accept(result.copiedWith(addedByCopies));
+            answer.accept(
+                    (blame != null && blame.outcome() == result.outcome() ? blame : result).copiedWith(addedByCopies));
         }
     }
 }

@@ -302,6 +302,7 @@ final class Carrier {
             KeyedParts parts = arrival.parts;
             if (parts != null && !arrival.isDecided()) {
                 arrival.obstacle = parts.outcome();
+                arrival.blame = parts.outcome() == Outcome.OK ? null : parts.verdict();
                 arrival.unanswered = parts.parts().size();
                 undurableHeapBytes += parts.heapBytes();
                 parts.parts().forEach(part -> courier.add(new Question(arrival, part, 0, 0)));
@@ -427,7 +428,11 @@ final class Carrier {
                     Question marking = new Question(arrival, part, reply.ticket(), topic.end());
                     handler.afterConfirmation(environment.clock().nanos(), () -> courier.add(marking), () -> {});
                 }
-                default -> arrival.obstacle = reply.outcome();
+                default -> {
+                    arrival.obstacle = reply.outcome();
+                    arrival.blame =
+                            Appended.becauseOfKey(reply.outcome(), part.member().topic(), -1);
+                }
             }
             return true;
         }

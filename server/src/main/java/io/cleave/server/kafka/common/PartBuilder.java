@@ -1,13 +1,18 @@
 package io.cleave.server.kafka.common;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.ring.TopicNames;
 import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.KeyedParts;
 import io.cleave.core.topic.Outcome;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
@@ -37,7 +42,10 @@ final class PartBuilder {
             PartBuilder part = byKey.get(name);
             if (part == null) {
                 if (!KeyedParts.isMember(name, carrier) || InternalTopics.include(name)) {
-                    return KeyedParts.refused(Outcome.NO_MEMBER);
+                    return new KeyedParts(
+                            Appended.becauseOfKey(
+                                    Outcome.NO_MEMBER, key == null ? "null" : printable(name), (int) cursor.offset()),
+                            List.of());
                 }
                 part = new PartBuilder(name, cursor);
                 byKey.put(name, part);
@@ -49,6 +57,12 @@ final class PartBuilder {
         }
         return new KeyedParts(
                 Outcome.OK, byKey.values().stream().map(PartBuilder::build).toList());
+    }
+
+    /** A key can hold any bytes, and be of any length. */
+    private static String printable(String key) {
+        return Ascii.truncate(
+                CharMatcher.inRange(' ', '~').negate().replaceFrom(key, '?'), TopicNames.MAX_LENGTH, "...");
     }
 
     private void add(RecordCursor record) {

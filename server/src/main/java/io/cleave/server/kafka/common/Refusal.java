@@ -138,7 +138,13 @@ public record Refusal(Errors error, String message) {
 
     /** Null for success. */
     public static @Nullable Refusal of(Appended result) {
-        return result.twin().isEmpty() ? of(result.outcome()) : collidingWith(result.twin());
+        Refusal refusal = of(result.outcome());
+        if (refusal == null || result.twin().isEmpty()) {
+            return refusal;
+        }
+        return result.outcome() == Outcome.NAME_COLLIDES
+                ? collidingWith(result.twin())
+                : new Refusal(refusal.error, "for the key [" + result.twin() + "]: " + refusal.message);
     }
 
     public static Refusal of(SettingRules.InvalidSettingException invalid) {

@@ -2,7 +2,9 @@ package io.cleave.server.kafka.produce;
 
 import io.cleave.server.kafka.common.Refusal;
 import io.cleave.server.kafka.common.Unkeyed;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A Produce response that holds two numbers for each batch, by the batch's place in the request, and writes them beside the
- * request's own names. Kafka's class needs a dozen objects for each. It still writes old versions, and hints at leaders.
+ * request's own names. Kafka's class needs a dozen objects for each. It still writes old versions, hints at leaders and records' errors.
  */
 final class ProduceAnswer extends ProduceResponseData {
     private static final long NONE = -1;
@@ -29,6 +31,10 @@ final class ProduceAnswer extends ProduceResponseData {
     private final long[] offsetsAndTimes;
     private @Nullable Refusal @Nullable [] refusals;
     private @Nullable LeaderIdAndEpoch @Nullable [] leaders;
+
+    /** By the place of a refused batch, its first record that is to blame. */
+    private Map<Integer, Integer> badRecords = Map.of();
+
     private boolean isLaidOut;
 
     ProduceAnswer(List<TopicProduceData> topics) {
@@ -55,6 +61,14 @@ final class ProduceAnswer extends ProduceResponseData {
         }
         refusals[place] = refusal;
         stored(place, NONE, NONE);
+    }
+
+    /** Its client can then tell the refused batch's other records from this one. */
+    void blame(int place, int record) {
+        if (badRecords.isEmpty()) {
+            badRecords = new HashMap<>();
+        }
+        badRecords.put(place, record);
     }
 
     void hintAtLeader(int place, NodeEndpoint leader, int epoch) {
@@ -93,6 +107,13 @@ final class ProduceAnswer extends ProduceResponseData {
                 .setLogAppendTimeMs(offsetsAndTimes[2 * place + 1])
                 .setErrorCode(errorAt(place))
                 .setErrorMessage(messageAt(place));
+        Integer bad = badRecords.get(place);
+        if (bad != null) {
+            answer.recordErrors()
+                    .add(new BatchIndexAndErrorMessage()
+                            .setBatchIndex(bad)
+                            .setBatchIndexErrorMessage(messageAt(place)));
+        }
         return leaders == null || leaders[place] == null ? answer : answer.setCurrentLeader(leaders[place]);
     }
 
@@ -162,7 +183,7 @@ final class ProduceAnswer extends ProduceResponseData {
     }
 
     private boolean needsKafkasWriter(short version) {
-        return version < ProduceRequest.FIRST_FLEXIBLE_VERSION || leaders != null;
+        return version < ProduceRequest.FIRST_FLEXIBLE_VERSION || leaders != null || !badRecords.isEmpty();
     }
 
     private short errorAt(int place) {

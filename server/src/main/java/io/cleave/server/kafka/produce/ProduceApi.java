@@ -399,6 +399,9 @@ public final class ProduceApi {
                     PartitionRef partition = checker.accepted().get(i).partition();
                     refuse(place, screened(refusal, result, partition.label()).wordedFor(partition));
                 }
+                if (result.outcome() == Outcome.NO_MEMBER && result.offset() >= 0) {
+                    response.blame(place, (int) result.offset());
+                }
                 if (result.outcome() == Outcome.NOT_OWNER
                         && request.tags().ringVersion().isEmpty()) {
                     hintAtLeader(place, checker.accepted().get(i).hash());
