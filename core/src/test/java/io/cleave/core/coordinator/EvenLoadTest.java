@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.load.Load;
 import io.cleave.core.load.NamedLoad;
+import io.cleave.core.ring.HashRange;
+import io.cleave.core.ring.TopicNames;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Policy;
@@ -193,6 +195,20 @@ class EvenLoadTest {
         cluster.stage.run(1000);
         cluster.restart(2);
         assertThat(cluster.stage.ownedBy(1)).isNotEmpty().map(Partition::range).doesNotContain(hot.range());
+    }
+
+    /** On the default ring, one node has most of such a topic at first. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void whenOneTopicsPartitionsCarryAllTheLoad(long seed) {
+        LoadedCluster cluster = new LoadedCluster(3, 64, seed);
+        long topic = TopicNames.hash("orders-" + seed);
+        for (int index = 0; index < 6; index++) {
+            int range = HashRange.evenShareOf(TopicNames.hashOfPartition(topic, index), 64);
+            cluster.loadOfRange[range] += LoadedCluster.LOAD_PER_NODE / 2;
+        }
+        cluster.stage.run(6 * MINUTE);
+        assertEvenAndAtRest(cluster, 4);
     }
 
     private static void assertEvenAndAtRest(LoadedCluster cluster, int mostMoves) {
