@@ -34,3 +34,13 @@ The manual's commands ran once on `cleave up`'s four nodes, on a machine with a 
 A new group read all 1,100,000 from the carrier in 6.4 s, its join included, and none twice.
 
 `stock-hot-split.yaml` ran four times at commit b4ec7dc7, before it had a feed. In three, the host withheld 1,100 to 1,700 core-seconds, and the worst second was 28 to 42 s, before the split too. The fourth, on a quieter machine, had 130 ms, a median of 21 ms and 11.9 cores.
+
+## A bad key among good ones
+
+A refusal now names the key, and marks its first record with Kafka's `record_errors`. The batch's other records still fail, with an error that tells them apart. Storing them is not possible: a batch has one outcome, and its sequence numbers leave no room for a hole.
+Answering `MESSAGE_TOO_LARGE` would make Java's producer divide the batch until the bad record is alone. That wasn't built, since as far as we remember its older releases divide only down to `batch.size`, and would repeat the same batch until it timed out.
+
+## What is still to be made cheap
+
+Nothing has been built yet for the three log writes in a row that a batch waits for. Letting a promise skip the owner's open entry would save none of them, since a promise must still prove that its owner isn't deposed:
+otherwise a member that its heir has deleted would drop an append that began afterwards. So the next step is promises that stand until they are revoked. `PromiseRecalls` already lets a member reach the carriers that have marks in it.

@@ -92,3 +92,20 @@ The audit passed each of three runs, on a busy machine:
 | 1001 | 90 | 127 | 97 |
 | 2005 | 150 | 107 | 138 |
 | 1002 | 150 | 122 | 145 |
+
+## Partitions that crowd onto one node
+
+On the default ring of three nodes and 64 ranges, independent testing found that the busiest node leads 79% of a topic with six partitions on average, and 68% of one with twelve. The step between a topic's partitions is 39.55 ranges,
+and the ranges are dealt out in turn, so the two periods resonate.
+
+| option | verdict |
+| --- | --- |
+| Another step. | It is part of where records lie, so existing topics would lose theirs. |
+| Another default number of ranges. | Every number resonates with some number of nodes. |
+| Deal the ranges out at random. | The busiest node would still have about 54% and 48%. |
+| Deal each node one stretch of neighbours. | Golden steps are even over any stretch. In 100 topics of twelve partitions, every node led three to five. |
+
+The last is [a patch](patches/deal-stretches.patch) that hasn't been applied. It changes who owns what in every test whose cluster has more ranges than nodes. The patch mends the coordinator's seven tests that noticed, but the simulations and the tests with
+real processes weren't run on it. `LargeRestartTest` failed once with it, for too much work, and passed the next time. The cause wasn't found.
+
+Existing clusters keep their ring. Where the crowding matters, the rebalancer mends it: `EvenLoadTest` puts all the load on one topic of six partitions, and within six minutes the nodes are even, after at most four moves.
