@@ -17,6 +17,8 @@ final class AppendHistory {
     final long dueAt;
     final long sentAt;
 
+    long firstAttemptAt = NEVER;
+
     /** When the first attempt that wasn't refused was sent. Nothing can have been stored before that. */
     long storableAt = NEVER;
 

@@ -13,6 +13,7 @@ public record Findings(
         List<Violations.OfKind> violations,
         List<Total> totals,
         List<Second> seconds,
+        List<WaitSamples.Stratum> waitSamples,
         List<AckSpan> ackSpans,
         List<ChildTraffic> childTraffic,
         Load timedTraffic,

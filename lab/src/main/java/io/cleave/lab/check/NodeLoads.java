@@ -29,11 +29,9 @@ public final class NodeLoads {
     /** @param grants of the append's topic, oldest first */
     void count(AppendHistory append, List<Ownership.Grant> grants) {
         long second = Math.floorDiv(append.dueAt - clockStart, LabClock.SECOND);
-        for (int i = grants.size() - 1; i >= 0 && second >= 0 && second < seconds(); i--) {
-            if (grants.get(i).from <= append.dueAt && grants.get(i).holder.node() >= 0) {
-                add((int) second, grants.get(i).holder.node(), append.cost());
-                return;
-            }
+        int owner = Ownership.ownerAt(append.dueAt, grants);
+        if (second >= 0 && second < seconds() && owner >= 0) {
+            add((int) second, owner, append.cost());
         }
     }
 

@@ -92,6 +92,16 @@ final class Ownership {
         return Objects.requireNonNull(stretches.floorEntry(hash)).getValue().grants();
     }
 
+    /** The node that had been granted a hash last at that time, or -1. */
+    static int ownerAt(long moment, List<Grant> grants) {
+        for (int i = grants.size() - 1; i >= 0; i--) {
+            if (grants.get(i).from <= moment && grants.get(i).holder.node() >= 0) {
+                return grants.get(i).holder.node();
+            }
+        }
+        return -1;
+    }
+
     private void follow(SeenCommit seen) {
         changesOf(seen, Change.PutMember.class)
                 .map(Change.PutMember::member)

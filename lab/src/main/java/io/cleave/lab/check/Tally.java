@@ -16,6 +16,7 @@ final class Tally {
     final Violations violations = new Violations();
     final Acknowledgements acknowledgements;
     final Waits waits;
+    final WaitSamples waitSamples = new WaitSamples();
     final Map<SplitHistory.Offspring, Load> childLoads = new HashMap<>();
     final NodeLoads nodeLoads;
     Load timedTraffic = Load.NONE;
@@ -45,6 +46,7 @@ final class Tally {
         violations.addAll(other.violations.byKind());
         acknowledgements.add(other.acknowledgements);
         waits.add(other.waits);
+        waitSamples.add(other.waitSamples);
         other.childLoads.forEach((child, load) -> childLoads.merge(child, load, Load::plus));
         nodeLoads.add(other.nodeLoads.packed());
         timedTraffic = timedTraffic.plus(other.timedTraffic);
@@ -59,6 +61,7 @@ final class Tally {
                         .map(what -> new Findings.Total(what, counts[what.ordinal()]))
                         .toList(),
                 waits.packed(),
+ waitSamples.strata(),
                 acknowledgements.spans(),
                 childLoads.entrySet().stream()
                         .map(each -> new Findings.ChildTraffic(

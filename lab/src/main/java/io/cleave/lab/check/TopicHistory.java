@@ -1,5 +1,6 @@
 package io.cleave.lab.check;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import static io.cleave.lab.check.AppendHistory.NEVER;
 import static io.cleave.lab.check.AppendHistory.NOWHERE;
 
@@ -96,11 +97,15 @@ final class TopicHistory {
 
     private void attempted(Entry.Attempted attempt) {
         lastHeardAt = attempt.at();
+        AppendHistory append = appends.get(attempt.number());
+        append.firstAttemptAt = Math.min(append.firstAttemptAt, attempt.sentAt());
         if (attempt.fate() == Fate.NOT_STORED) {
             tally.count(Count.ATTEMPTS_REFUSED);
             return;
         }
-        AppendHistory append = appends.get(attempt.number());
+        if (attempt.fate() == Fate.STORED && tally.waits.isTimed(append.dueAt - tally.moments.clockStart())) {
+            sample(append, attempt);
+        }
         append.storableAt = Math.min(append.storableAt, attempt.sentAt());
         if (attempt.fate() != Fate.STORED) {
             tally.count(Count.ATTEMPTS_UNKNOWN);
@@ -109,6 +114,23 @@ final class TopicHistory {
             append.beginsBatch = attempt.sentAt() != lastBatchSentAt;
             lastBatchSentAt = attempt.sentAt();
         }
+    }
+
+    private void sample(AppendHistory append, Entry.Attempted last) {
+        // The client reads its clock once for a whole round of sending, which may have begun before this append came.
+        long first = Math.max(append.sentAt, append.firstAttemptAt);
+        long lastSentAt = Math.max(first, last.sentAt());
+        tally.waitSamples.record(
+                topic.hot(),
+                HashCommon.murmurHash3(topic.hash() + append.number),
+                new WaitSamples.Sample(
+                        last.node() == Entry.Attempted.UNSEEN_NODE ? Ownership.ownerAt(last.at(), grants) : last.node(),
+                        last.relay(),
+                        last.at(),
+                        append.sentAt - append.dueAt,
+                        first - append.sentAt,
+                        lastSentAt - first,
+                        last.at() - lastSentAt));
     }
 
     private void read(Entry.Read read) {

@@ -59,7 +59,7 @@ public final class Waits {
         }
     }
 
-    private boolean isTimed(long sinceStart) {
+    boolean isTimed(long sinceStart) {
         return sinceStart >= 0 && sinceStart < seconds() * LabClock.SECOND;
     }
 

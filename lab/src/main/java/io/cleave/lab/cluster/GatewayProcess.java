@@ -96,6 +96,11 @@ public final class GatewayProcess {
         return process != null && process.isAlive();
     }
 
+    /** Of its latest life. */
+    public synchronized long pid() {
+        return Objects.requireNonNull(process).pid();
+    }
+
     /** Over all its lives. */
     public synchronized double cpuSeconds() {
         if (process != null && process.isAlive()) {

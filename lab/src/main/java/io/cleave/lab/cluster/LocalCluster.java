@@ -108,6 +108,10 @@ public final class LocalCluster implements AutoCloseable {
                 () -> processes.stream().filter(ServerProcess::hasCrashed).map(ServerProcess::folder));
     }
 
+    public Path folder() {
+        return folder;
+    }
+
     public List<ServerProcess> processes() {
         return List.copyOf(processes);
     }

@@ -1,5 +1,6 @@
 package io.cleave.lab.cluster;
 
+import io.cleave.lab.history.LabClock;
 import io.cleave.core.Invariant;
 import io.cleave.core.ring.Address;
 import io.cleave.lab.agent.SlowSyncs;
@@ -48,6 +49,8 @@ public final class ServerProcess {
     private boolean retired;
     private int pauses;
     private int withheld;
+    private long withheldSince;
+    private long withheldMicros;
     private Duration syncDelay = Duration.ZERO;
     private int lives;
     private double cpuOfEarlierLives;
@@ -201,14 +204,24 @@ public final class ServerProcess {
 
     /** Stops it until {@link #release}, as a busy host would. It doesn't count as paused, since other parts can't know of this. */
     public synchronized void withhold() {
-        withheld++;
+        if (withheld++ == 0) {
+            withheldSince = LabClock.now();
+        }
         signal(Signal.STOP);
     }
 
     public synchronized void release() {
-        if (--withheld == 0 && pauses == 0) {
-            signal(Signal.CONTINUE);
+        if (--withheld == 0) {
+            withheldMicros += LabClock.now() - withheldSince;
+            if (pauses == 0) {
+                signal(Signal.CONTINUE);
+            }
         }
+    }
+
+    /** In all the stops that are over. */
+    public synchronized long withheldMicros() {
+        return withheldMicros;
     }
 
     /** Delays add up, and a negative one takes one back. It must have been started with {@link SlowSyncs#jvmOptions}. */

@@ -19,8 +19,12 @@ public sealed interface Entry {
     /** @param at when the generator handed it to the client */
     record Sent(int topic, long number, int writer, int bytes, long dueAt, long at) implements Entry {}
 
-    /** One try by the client, and what that node answered. */
-    record Attempted(int topic, long number, int node, Fate fate, long sentAt, long at) implements Entry {
+    /**
+     * One try by the client, and what that node answered.
+     *
+     * @param relay the node that it went through, or a negative number
+     */
+    record Attempted(int topic, long number, int node, int relay, Fate fate, long sentAt, long at) implements Entry {
         /** For all of a stock client's tries together. It doesn't say which node answered, and a gateway hides that. */
         public static final int UNSEEN_NODE = SingleBroker.ID;
     }

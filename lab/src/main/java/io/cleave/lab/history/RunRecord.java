@@ -1,5 +1,6 @@
 package io.cleave.lab.history;
 
+import java.util.regex.Pattern;
 import io.cleave.core.table.Commit;
 import java.util.List;
 
@@ -25,7 +26,8 @@ public record RunRecord(
         List<NodeRing> nodeRings,
         List<ProcessUse> processes,
         long topicsCopiedTwice,
-        long staleWritesRejected) {
+        long staleWritesRejected,
+ Observations observations) {
 
     /** Stands for a time that never came. */
     public static final long NEVER = -1;
@@ -38,8 +40,28 @@ public record RunRecord(
      * @param endedAt when a fault was over, with every process started and every cut healed; or {@link #NEVER}
      */
     public record Happening(String action, String detail, boolean fault, long firedAt, long endedAt) {
+        /** A fault may cause an eviction for this long after it has ended: a grace, and a timeout or two. */
+        private static final long AFTERMATH = 15 * LabClock.SECOND;
+
+        /** Between the machine that strikes and the coordinator's. */
+        private static final long CLOCK_SKEW = 100 * LabClock.MILLISECOND;
+
         public boolean fired() {
             return firedAt != NEVER;
+        }
+
+        /**
+         * Whether it explains that a node's incarnation ended then. A fault names its victims, unless there are many. One
+         * that hit only other processes is no excuse.
+         */
+        public boolean mayHaveEnded(int node, long at) {
+            return fault
+                    && fired()
+                    && firedAt <= at + CLOCK_SKEW
+                    && (endedAt == NEVER || at <= endedAt + AFTERMATH)
+                    && Pattern.compile("\\bnode-" + node + "\\b|\\d processes|every process")
+                            .matcher(detail)
+                            .find();
         }
     }
 

@@ -1,5 +1,8 @@
 package io.cleave.lab.os;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Arrays;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -27,6 +30,33 @@ public final class Proc {
         } catch (IOException | UncheckedIOException e) {
             return true;
         }
+    }
+
+    /** @param queuedNanos for which it was ready to run, but had no core */
+    public record ThreadClock(String name, long ranNanos, long queuedNanos) {}
+
+    /** By thread id. */
+    public static Map<Integer, ThreadClock> threadClocks(long pid) {
+        Map<Integer, ThreadClock> clocks = new HashMap<>();
+        for (int thread : threadsOf(pid)) {
+            Path task = folder(pid).resolve("task/" + thread);
+            for (String name : lines(task.resolve("comm"))) {
+                for (String line : lines(task.resolve("schedstat"))) {
+                    String[] nanos = line.split(" ", -1);
+                    clocks.put(thread, new ThreadClock(name, Long.parseLong(nanos[0]), Long.parseLong(nanos[1])));
+                }
+            }
+        }
+        return clocks;
+    }
+
+    /** All cores' time in hundredths of a second: user, nice, system, idle, waiting for disks, two kinds of interrupt, and stolen. */
+    public static long[] machineTicks() {
+        return lines(Path.of("/proc/stat")).stream()
+                .limit(1)
+                .flatMap(line -> Arrays.stream(line.split(" +")).skip(1).limit(8))
+                .mapToLong(Long::parseLong)
+                .toArray();
     }
 
     static List<Integer> threadsOf(long pid) {

@@ -8,7 +8,6 @@ import io.cleave.lab.history.RunRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 
 /**
  * One incarnation that the coordinator evicted, and how long each step of its failover took. Times are by the
@@ -19,12 +18,6 @@ import java.util.regex.Pattern;
  * @param rejoinedAt when the node next joined
  */
 record Eviction(Incarnation incarnation, String why, long faultAt, long evictedAt, long passedAt, long rejoinedAt) {
-    /** A fault may cause an eviction for this long after it has ended: a grace, and a timeout or two. */
-    private static final long AFTERMATH = 15 * LabClock.SECOND;
-
-    /** Between the machine that strikes and the coordinator's. */
-    private static final long CLOCK_SKEW = 100 * LabClock.MILLISECOND;
-
     /** From the first commit on, so that a cold start counts. It leaves out nodes that restarted or left unasked. */
     static List<Eviction> allOf(RunRecord run) {
         List<Commit> commits =
@@ -57,7 +50,7 @@ record Eviction(Incarnation incarnation, String why, long faultAt, long evictedA
                 evicted,
                 onwards.get(0).why(),
                 run.events().stream()
-                        .filter(event -> explains(event, evicted.node(), evictedAt))
+                        .filter(event -> event.mayHaveEnded(evicted.node(), evictedAt))
                         .mapToLong(RunRecord.Happening::firedAt)
                         .max()
                         .orElse(RunRecord.NEVER),
@@ -68,17 +61,6 @@ record Eviction(Incarnation incarnation, String why, long faultAt, long evictedA
                         change -> change instanceof Change.PutMember put
                                 && put.member().id() == evicted.node()
                                 && put.member().live()));
-    }
-
-    /** A fault names its victims, unless there are many. One that hit only other processes is no excuse. */
-    private static boolean explains(RunRecord.Happening event, int node, long evictedAt) {
-        return event.fault()
-                && event.fired()
-                && event.firedAt() <= evictedAt + CLOCK_SKEW
-                && (event.endedAt() == RunRecord.NEVER || evictedAt <= event.endedAt() + AFTERMATH)
-                && Pattern.compile("\\bnode-" + node + "\\b|\\d processes|every process")
-                        .matcher(event.detail())
-                        .find();
     }
 
     private static long first(List<Commit> commits, Predicate<Change> wanted) {

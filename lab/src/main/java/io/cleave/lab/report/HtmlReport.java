@@ -31,6 +31,7 @@ final class HtmlReport {
               .figures { columns: 280px; column-gap: 32px }
               .figures div { display: flex; gap: 8px; border-bottom: 1px solid #e8ecf0; padding: 2px 0; break-inside: avoid }
               .figures code { flex: 1 } td { padding: 1px 16px 1px 0; vertical-align: top } td:first-child { white-space: nowrap }
+              h3 { font-size: 14px; font-weight: 600; margin: 14px 0 2px } .grid tr:first-child { color: #66727f } .grid td + td { text-align: right }
             </style>
             <h1>%1$s</h1>
             <p class="%2$s">%3$s</p>
@@ -38,6 +39,7 @@ final class HtmlReport {
             %5$s
             <h2>Figures</h2><div class="figures">%6$s</div>
             <h2>What happened</h2><table>%7$s</table>
+            <h2>Where the time went</h2>%9$s
             <h2>Diagnostics</h2><div class="figures">%8$s</div>
             </html>
             """;
@@ -53,7 +55,8 @@ final class HtmlReport {
                 new WaitsPlot(report.name, report.timeline).svg(),
                 figures(report, Figure::isMain),
                 happenings(report.timeline),
-                figures(report, figure -> !figure.isMain()));
+                figures(report, figure -> !figure.isMain()),
+ report.timeTables.stream().map(GridFormats::html).collect(Collectors.joining()));
     }
 
     private static String failures(Report report) {

@@ -36,6 +36,8 @@ final class JsonReport {
         for (Figure figure : Figure.values()) {
             json.put(figure.key(), rounded(report.figure(figure)));
         }
+        ArrayNode tables = json.putArray("time_went");
+        report.timeTables.forEach(grid -> GridFormats.addTo(tables, grid));
         addEvents(report.timeline, json.putArray("events"));
         addSplits(report.timeline, json.putArray("splits"));
         addEvictions(report.timeline, json.putArray("evicted"));

@@ -1,5 +1,7 @@
 package io.cleave.lab.report;
 
+import io.cleave.lab.report.time.TimeTables;
+import io.cleave.lab.report.time.Grid;
 import io.cleave.lab.check.Checker;
 import io.cleave.lab.check.Findings;
 import io.cleave.lab.check.Violations;
@@ -17,6 +19,7 @@ public final class Report {
     final String name;
     final Timeline timeline;
     final Figures figures;
+    final List<Grid> timeTables;
     final List<Limit> limits;
     final List<Violations.OfKind> violations;
 
@@ -24,6 +27,7 @@ public final class Report {
         name = workload.name();
         timeline = new Timeline(workload, run, parts);
         figures = new Figures(timeline, parts);
+        timeTables = TimeTables.of(run, parts);
         limits = Limit.allOf(workload, figures);
         violations = Checker.verdict(run, parts, skew);
     }

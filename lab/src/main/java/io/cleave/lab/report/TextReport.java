@@ -43,6 +43,7 @@ final class TextReport {
                                 text(row.otherP99()),
                                 text(row.lateWorst()))));
         lines.add("");
+        report.timeTables.forEach(grid -> lines.add(GridFormats.text(grid)));
         timeline.evictions.stream()
                 .sorted(Comparator.comparing(eviction -> !eviction.isFalse()))
                 .limit(EVICTIONS_SHOWN)

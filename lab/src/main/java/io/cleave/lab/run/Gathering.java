@@ -1,5 +1,6 @@
 package io.cleave.lab.run;
 
+import io.cleave.lab.history.Observations;
 import io.cleave.lab.check.Findings;
 import io.cleave.lab.cluster.GatewayProcess;
 import io.cleave.lab.history.LabClock;
@@ -68,7 +69,7 @@ public final class Gathering {
     }
 
     private List<Findings> findings() {
-        return parts.stream().flatMap(part -> part.findings().stream()).toList();
+        return parts.stream().sorted(Comparator.comparingInt(PartResult::index)).flatMap(part -> part.findings().stream()).toList();
     }
 
     /** @param fromOutside faults that no part knew of. With none, the parts' own restarts stand for them. */
@@ -92,7 +93,8 @@ public final class Gathering {
                         .toList()),
                 parts.stream()
                         .mapToLong(part -> part.run().staleWritesRejected())
-                        .sum());
+                        .sum(),
+                parts.stream().map(part -> part.run().observations()).reduce(Observations.NONE, Observations::plus));
         return Report.of(workload, run, findings(), skew);
     }
 

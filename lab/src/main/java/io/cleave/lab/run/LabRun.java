@@ -84,6 +84,7 @@ public final class LabRun {
         long trafficEnd = clockStart + LabClock.micros(traffic.duration());
         ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(Threads.named("progress"));
         try (Gauges gauges = new Gauges(stage.cluster(), progress, clockStart, trafficEnd, PartRole.ALONE);
+                Observer observer = new Observer(stage.cluster(), clockStart, trafficEnd, PartRole.ALONE);
                 Starvation unused = stage.faults().stealCores(workload, clockStart);
                 EventRunner runner = new EventRunner(workload, stage, operator, progress, clockStart, PartRole.ALONE)) {
             ticker.scheduleWithFixedDelay(() -> showProgress(operator), 0, 100, TimeUnit.MILLISECONDS);
@@ -109,7 +110,7 @@ public final class LabRun {
                     gauges.rings(),
                     gauges.use(),
                     FirstCopies.repeated(stage.logged(FirstCopies.MARK)),
-                    stage.logged(STALE_WRITE).size());
+                    stage.logged(STALE_WRITE).size(), observer.observations());
         } finally {
             ticker.shutdownNow();
         }

@@ -132,6 +132,7 @@ public final class PartRun {
         }
         try (Watchers unused = new Watchers(duty.operates() ? terms.watchers() : 0, stage, progress);
                 Gauges gauges = new Gauges(stage.cluster(), progress, clockStart, trafficEnd, duty);
+                Observer observer = new Observer(stage.cluster(), clockStart, trafficEnd, duty);
                 Starvation unusedStarvation = stage.faults().stealCores(workload, clockStart);
                 EventRunner runner = new EventRunner(workload, stage, operator, progress, clockStart, duty)) {
             runner.resume(earlier.events());
@@ -162,7 +163,7 @@ public final class PartRun {
                     gauges.rings(),
                     use,
                     0,
-                    stage.logged(LabRun.STALE_WRITE).size());
+                    stage.logged(LabRun.STALE_WRITE).size(), observer.observations());
         } finally {
             helpers.shutdown();
             Optional.ofNullable(load).ifPresent(Load::close);
@@ -264,7 +265,7 @@ public final class PartRun {
                         List.of(),
                         run.processes(),
                         0,
-                        run.staleWritesRejected());
+                        run.staleWritesRejected(), run.observations());
         return new PartResult(
                 PartResult.fingerprintOf(workload),
                 fleet.index(),

@@ -1,5 +1,6 @@
 package io.cleave.lab.check;
 
+import io.cleave.lab.history.Observations;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Change;
@@ -44,6 +45,7 @@ public final class Script {
     public final List<RunRecord.Happening> events = new ArrayList<>();
     public final List<RunRecord.SplitCommand> commands = new ArrayList<>();
     public final List<RunRecord.NodeRing> nodeRings = new ArrayList<>();
+    public Observations observations = Observations.NONE;
     final List<SeenCommit> commits = new ArrayList<>();
     final List<Commit> commitsAtEnd = new ArrayList<>();
     long ringVersion = 1;
@@ -82,7 +84,7 @@ public final class Script {
     }
 
     Script attempt(long number, int node, Fate fate, long sent, long answered) {
-        return add(new Entry.Attempted(topic, number, node, fate, at(sent), at(answered)));
+        return add(new Entry.Attempted(topic, number, node, -1, fate, at(sent), at(answered)));
     }
 
     Script answer(long number, Fate fate, long offset, long millis) {
@@ -178,7 +180,7 @@ public final class Script {
 
     public RunRecord run() {
         return new RunRecord(
-                at(0), at(SECONDS * 1000), events, commands, commits, commitsAtEnd, nodeRings, List.of(), 0, 0);
+                at(0), at(SECONDS * 1000), events, commands, commits, commitsAtEnd, nodeRings, List.of(), 0, 0, observations);
     }
 
     public Findings findings() {

@@ -23,7 +23,7 @@ class HistoryTest {
                     new Entry.Named(0, "a/b", -time, true),
                     new Entry.Sent(0, 5, 3, 200, time - 40, time),
                     new Entry.Deleted("gone", 0),
-                    new Entry.Attempted(0, 5, 399, Entry.Fate.UNKNOWN, time - 9, time - 1),
+                    new Entry.Attempted(0, 5, 399, 17, Entry.Fate.UNKNOWN, time - 9, time - 1),
                     new Entry.Answered(0, 5, Entry.Fate.NOT_STORED, -1, time + 3),
                     new Entry.Followed(0, 8),
                     new Entry.Read(0, Entry.Reader.READ_BACK, 7, Entry.Read.FOREIGN, true, time),
