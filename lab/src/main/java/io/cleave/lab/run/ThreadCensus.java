@@ -42,7 +42,7 @@ final class ThreadCensus {
         if (thread.matches("(Z[A-Z]|G1 |GC |VM Thread|RuntimeWorker).*")) {
             return "collectors";
         }
-        return thread.equals("java") ? "starting" : thread.replaceFirst("[-#/:. ]*\\d.*", "");
+        return thread.matches("java|server") ? "starting" : thread.replaceFirst("[-#/:. ]*\\d.*", "");
     }
 
     List<ThreadTime> coresOver(double seconds) {

@@ -48,7 +48,7 @@ public final class Script {
     public Observations observations = Observations.NONE;
     final List<SeenCommit> commits = new ArrayList<>();
     final List<Commit> commitsAtEnd = new ArrayList<>();
-    long ringVersion = 1;
+    long ringVersion;
     long fence = 1;
 
     private final Path folder;
@@ -61,6 +61,7 @@ public final class Script {
         topic(0, -5, true);
         commit(-30, new Change.Seed("first", 1), new Change.Lead(new Leader(1, "a", NOWHERE, NOWHERE)));
         commit(-20, member(ONE, true), member(TWO, true), member(THREE, true));
+        ringVersion++;
         commit(-10, put(HashRange.ALL, ONE, 1));
     }
 
