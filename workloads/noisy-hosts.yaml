@@ -10,7 +10,7 @@ traffic:
   rate: 60000
   warmup: 40s
   duration: 55s
-  producers: 1000
+  producers: 500
   zipf: 0.9
   sizes: {100: 0.4, 400: 0.5, 1500: 0.1}
   new_topics_per_s: 40

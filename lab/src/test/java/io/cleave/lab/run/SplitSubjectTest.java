@@ -61,8 +61,8 @@ class SplitSubjectTest {
 
     @Test
     void asksForTheBusiestPieceAtAPaceThatTakesAsLongAsTheWhole() {
-        assertThat(hot0(SEEDED, -1).order()).extracting("partition", "topicsPerSecond").containsExactly("0", 800);
-        assertThat(hot0(DIVIDED, -1).order()).extracting("partition", "topicsPerSecond").containsExactly("11", 600);
+        assertThat(hot0(SEEDED, HOT.range().last()).order()).extracting("partition", "topicsPerSecond").containsExactly("0", 800);
+        assertThat(hot0(DIVIDED, HOT.range().last()).order()).extracting("partition", "topicsPerSecond").containsExactly("11", 600);
         assertThat(hot0(DIVIDED, Long.MIN_VALUE).order()).extracting("partition", "topicsPerSecond").containsExactly("10", 200);
     }
 
@@ -71,22 +71,22 @@ class SplitSubjectTest {
         Table unasked = splitting(SEEDED, HOT.id(), "");
         Table asked = splitting(SEEDED, HOT.id(), "lab-1-event-0");
 
-        assertThat(hot0(unasked, -1).mustWait(unasked)).isTrue();
-        assertThat(hot0(asked, -1).mustWait(asked)).isFalse();
-        assertThat(hot0(asked, -1).wasOvertaken(asked)).isFalse();
+        assertThat(hot0(unasked, HOT.range().last()).mustWait(unasked)).isTrue();
+        assertThat(hot0(asked, HOT.range().last()).mustWait(asked)).isFalse();
+        assertThat(hot0(asked, HOT.range().last()).wasOvertaken(asked)).isFalse();
     }
 
     @Test
     void waitsWhileItsPieceIsChangingAndNotForOthers() {
         Table table = splitting(DIVIDED, 11, "lab-1-event-0");
 
-        assertThat(hot0(table, -1).mustWait(table)).isTrue();
+        assertThat(hot0(table, HOT.range().last()).mustWait(table)).isTrue();
         assertThat(hot0(table, Long.MIN_VALUE).mustWait(table)).isFalse();
     }
 
     @Test
     void asksAgainIfItsPartitionWentWhileItWasAsking() {
-        assertThat(hot0(SEEDED, -1).wasOvertaken(DIVIDED)).isTrue();
-        assertThat(hot0(SEEDED, -1).wasOvertaken(SEEDED)).isFalse();
+        assertThat(hot0(SEEDED, HOT.range().last()).wasOvertaken(DIVIDED)).isTrue();
+        assertThat(hot0(SEEDED, HOT.range().last()).wasOvertaken(SEEDED)).isFalse();
     }
 }
