@@ -35,6 +35,7 @@ import io.cleave.server.kafka.fetch.Watches;
 import io.cleave.server.kafka.group.GroupApis;
 import io.cleave.server.kafka.group.HeartbeatRelay;
 import io.cleave.server.kafka.home.HomeNodes;
+import io.cleave.server.kafka.home.InnerAddresses;
 import io.cleave.server.kafka.home.InnerGatewayFactory;
 import io.cleave.server.kafka.login.KafkaPort;
 import io.cleave.server.kafka.memory.AppendGate;
@@ -42,7 +43,6 @@ import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.kafka.memory.WideRequests;
 import io.cleave.server.kafka.moves.NewLeaders;
-import io.cleave.server.kafka.order.FirstLevelNews;
 import io.cleave.server.kafka.order.Sender;
 import io.cleave.server.kafka.order.Senders;
 import io.cleave.server.kafka.order.TopicTurns;
@@ -121,7 +121,6 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     private final TopicAdminApi topicAdmin;
     private final AdminApis admin;
     private final FirstTable firstTable;
-    private final FirstLevelNews firstLevelNews;
     private final CreatePartitionsApi createPartitions;
     private final TransactionApis transactions;
     private final TransactionAdminApi transactionAdmin;
@@ -192,13 +191,16 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         groupApis = thread -> new GroupApis(groups, shares, relay, directory, tables, thread);
         Optional<Keys> keys = context.config().keys();
         authenticator = keys.map(own -> authenticatorOf(context, own));
+        InnerAddresses inner = new InnerAddresses(self, listenOn, tables, context.peers());
+        context.peers().on(Directory.class, inner::receive);
         homes = new HomeNodes(
                 self,
                 tables,
                 context.peers(),
+                inner,
                 ServiceLoader.load(InnerGatewayFactory.class)
                         .findFirst()
-                        .map(provider -> provider.create(self.kafka(), keys, limits.halved(), pauses)));
+                        .map(provider -> provider.create(self.kafka(), inner::toDial, keys, limits.halved(), pauses)));
         context.peers().on(Directory.class, homes::receive);
         newLeaders = new NewLeaders(context.peers(), tables, homes::connectsTo);
         context.peers().on(Directory.class, newLeaders::receive);
@@ -212,10 +214,6 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         detours.on(directory::receive);
         context.peers().on(Directory.class, detours::receive);
         context.peers().on(Directory.class, lister::receive);
-        firstLevelNews = new FirstLevelNews(self.id(), context.peers(), tables);
-        context.peers().on(Directory.class, firstLevelNews::receive);
-        context.tables().onChange(table -> firstLevelNews.tableChanged());
-        context.tables().onChange(senders::tableChanged);
         context.tables().onChange(table -> controller.tableChanged(table, senders::controllerChanged));
     }
 
@@ -326,10 +324,9 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
             } else if (request.api() == Api.END_TXN) {
                 request.after(turns.turnOf(request), Runnable::run, work);
             } else if (request.api().changesTopics() || request.api().changesTransactions()) {
-                sender.afterTelling(
-                        firstLevelNews, request, thread, () -> request.after(turns.turnOf(request), thread, work));
+                request.after(turns.turnOf(request), thread, work);
             } else {
-                sender.afterTelling(firstLevelNews, request, thread, () -> request.on(thread, work));
+                request.on(thread, work);
             }
         }
 
