@@ -61,7 +61,7 @@ final class Tally {
                         .map(what -> new Findings.Total(what, counts[what.ordinal()]))
                         .toList(),
                 waits.packed(),
- waitSamples.strata(),
+                waitSamples.strata(),
                 acknowledgements.spans(),
                 childLoads.entrySet().stream()
                         .map(each -> new Findings.ChildTraffic(

@@ -1,6 +1,5 @@
 package io.cleave.lab.check;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import static io.cleave.lab.check.AppendHistory.NEVER;
 import static io.cleave.lab.check.AppendHistory.NOWHERE;
 
@@ -9,6 +8,7 @@ import io.cleave.lab.check.Findings.Count;
 import io.cleave.lab.history.Entry;
 import io.cleave.lab.history.Entry.Fate;
 import io.cleave.lab.history.Entry.Reader;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;

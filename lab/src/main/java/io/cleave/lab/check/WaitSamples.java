@@ -25,7 +25,8 @@ public final class WaitSamples {
      * @param attempt the last one
      */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-    public record Sample(int owner, int relay, long answeredAt, long generator, long client, long retries, long attempt) {
+    public record Sample(
+            int owner, int relay, long answeredAt, long generator, long client, long retries, long attempt) {
         public long whole() {
             return generator + client + retries + attempt;
         }

@@ -1,9 +1,9 @@
 package io.cleave.lab.cluster;
 
-import io.cleave.lab.history.LabClock;
 import io.cleave.core.Invariant;
 import io.cleave.core.ring.Address;
 import io.cleave.lab.agent.SlowSyncs;
+import io.cleave.lab.history.LabClock;
 import io.cleave.lab.os.Affinity;
 import io.cleave.lab.os.Folders;
 import io.cleave.lab.os.Heaps;

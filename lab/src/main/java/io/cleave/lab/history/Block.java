@@ -60,7 +60,8 @@ final class Block {
             } else if (entry instanceof Entry.Attempted tried) {
                 begin(ATTEMPTED, tried.fate().ordinal(), tried)
                         .varint(tried.number())
-                        .signedVarint(tried.node()).signedVarint(tried.relay());
+                        .signedVarint(tried.node())
+                        .signedVarint(tried.relay());
                 time(tried.at()).signedVarint(tried.at() - tried.sentAt());
             } else if (entry instanceof Entry.Answered answer) {
                 begin(ANSWERED, answer.fate().ordinal(), answer).varint(answer.number());
@@ -145,7 +146,13 @@ final class Block {
                     new Entry.Sent(topic, in.varint(), (int) in.varint(), (int) in.varint(), earlierTime(), time);
                 case ATTEMPTED ->
                     new Entry.Attempted(
-                            topic, in.varint(), (int) in.signedVarint(), (int) in.signedVarint(), FATES.get(choice), earlierTime(), time);
+                            topic,
+                            in.varint(),
+                            (int) in.signedVarint(),
+                            (int) in.signedVarint(),
+                            FATES.get(choice),
+                            earlierTime(),
+                            time);
                 case ANSWERED -> {
                     long number = in.varint();
                     yield new Entry.Answered(topic, number, FATES.get(choice), offsetNear(number), time);

@@ -1,8 +1,8 @@
 package io.cleave.lab.history;
 
-import java.util.regex.Pattern;
 import io.cleave.core.table.Commit;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * What happened in a run, apart from its traffic. Every time is by the {@link LabClock}.
@@ -27,7 +27,7 @@ public record RunRecord(
         List<ProcessUse> processes,
         long topicsCopiedTwice,
         long staleWritesRejected,
- Observations observations) {
+        Observations observations) {
 
     /** Stands for a time that never came. */
     public static final long NEVER = -1;

@@ -1,14 +1,14 @@
 package io.cleave.lab.os;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Arrays;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** What Linux's /proc says about a process. Elsewhere, or once the process is gone, it says nothing. */

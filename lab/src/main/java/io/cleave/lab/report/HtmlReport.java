@@ -56,7 +56,7 @@ final class HtmlReport {
                 figures(report, Figure::isMain),
                 happenings(report.timeline),
                 figures(report, figure -> !figure.isMain()),
- report.timeTables.stream().map(GridFormats::html).collect(Collectors.joining()));
+                report.timeTables.stream().map(GridFormats::html).collect(Collectors.joining()));
     }
 
     private static String failures(Report report) {

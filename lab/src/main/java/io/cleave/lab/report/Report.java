@@ -1,11 +1,11 @@
 package io.cleave.lab.report;
 
-import io.cleave.lab.report.time.TimeTables;
-import io.cleave.lab.report.time.Grid;
 import io.cleave.lab.check.Checker;
 import io.cleave.lab.check.Findings;
 import io.cleave.lab.check.Violations;
 import io.cleave.lab.history.RunRecord;
+import io.cleave.lab.report.time.Grid;
+import io.cleave.lab.report.time.TimeTables;
 import io.cleave.lab.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -31,7 +31,8 @@ final class BareProbes {
 
     /** Opens a connection to the next node's metrics port, on another host if there is one. */
     void timeRoundTrip() {
-        List<ServerProcess> far = cluster.nodes().stream().filter(node -> !node.isHere()).toList();
+        List<ServerProcess> far =
+                cluster.nodes().stream().filter(node -> !node.isHere()).toList();
         List<ServerProcess> nodes = far.isEmpty() ? cluster.nodes() : far;
         Address port = nodes.get(turn++ % nodes.size()).config().address(Setting.METRICS_PORT);
         InetSocketAddress resolved = new InetSocketAddress(port.host(), port.port());

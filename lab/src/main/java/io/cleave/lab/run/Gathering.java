@@ -1,9 +1,9 @@
 package io.cleave.lab.run;
 
-import io.cleave.lab.history.Observations;
 import io.cleave.lab.check.Findings;
 import io.cleave.lab.cluster.GatewayProcess;
 import io.cleave.lab.history.LabClock;
+import io.cleave.lab.history.Observations;
 import io.cleave.lab.history.RunRecord;
 import io.cleave.lab.history.RunRecord.Happening;
 import io.cleave.lab.os.LabException;
@@ -69,7 +69,10 @@ public final class Gathering {
     }
 
     private List<Findings> findings() {
-        return parts.stream().sorted(Comparator.comparingInt(PartResult::index)).flatMap(part -> part.findings().stream()).toList();
+        return parts.stream()
+                .sorted(Comparator.comparingInt(PartResult::index))
+                .flatMap(part -> part.findings().stream())
+                .toList();
     }
 
     /** @param fromOutside faults that no part knew of. With none, the parts' own restarts stand for them. */

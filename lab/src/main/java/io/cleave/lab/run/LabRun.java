@@ -110,7 +110,8 @@ public final class LabRun {
                     gauges.rings(),
                     gauges.use(),
                     FirstCopies.repeated(stage.logged(FirstCopies.MARK)),
-                    stage.logged(STALE_WRITE).size(), observer.observations());
+                    stage.logged(STALE_WRITE).size(),
+                    observer.observations());
         } finally {
             ticker.shutdownNow();
         }

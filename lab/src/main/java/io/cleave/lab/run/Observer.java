@@ -149,7 +149,9 @@ final class Observer implements AutoCloseable {
                 roles.put(process.pid(), process.has(Role.NODE) ? "" : "(" + ThreadCensus.kindOf(process.name()) + ")");
             }
         }
-        cluster.gateways().stream().filter(GatewayProcess::isRunning).forEach(gateway -> roles.put(gateway.pid(), "(gateway)"));
+        cluster.gateways().stream()
+                .filter(GatewayProcess::isRunning)
+                .forEach(gateway -> roles.put(gateway.pid(), "(gateway)"));
         return roles;
     }
 

@@ -163,7 +163,8 @@ public final class PartRun {
                     gauges.rings(),
                     use,
                     0,
-                    stage.logged(LabRun.STALE_WRITE).size(), observer.observations());
+                    stage.logged(LabRun.STALE_WRITE).size(),
+                    observer.observations());
         } finally {
             helpers.shutdown();
             Optional.ofNullable(load).ifPresent(Load::close);
@@ -265,7 +266,8 @@ public final class PartRun {
                         List.of(),
                         run.processes(),
                         0,
-                        run.staleWritesRejected(), run.observations());
+                        run.staleWritesRejected(),
+                        run.observations());
         return new PartResult(
                 PartResult.fingerprintOf(workload),
                 fleet.index(),

@@ -120,7 +120,13 @@ final class HistoryRecorder {
             }
             long sentAt = LabClock.fromNanoTime(attempt.sentAtNanos());
             history.add(new Entry.Attempted(
-                    payloads.topicOf(value), payloads.numberOf(value), attempt.node(), attempt.relay(), fate, sentAt, LabClock.now()));
+                    payloads.topicOf(value),
+                    payloads.numberOf(value),
+                    attempt.node(),
+                    attempt.relay(),
+                    fate,
+                    sentAt,
+                    LabClock.now()));
         }
 
         @Override

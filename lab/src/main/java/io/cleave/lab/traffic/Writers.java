@@ -1,7 +1,7 @@
 package io.cleave.lab.traffic;
 
-import io.cleave.client.Attempt;
 import io.cleave.client.AppendException;
+import io.cleave.client.Attempt;
 import io.cleave.client.CleaveClient;
 import io.cleave.client.ClientOptions;
 import io.cleave.client.ClientThreads;
@@ -135,7 +135,13 @@ final class Writers implements AutoCloseable {
         return stock.get(writer)
                 .tryAppend(name, payload)
                 .map(taken -> taken.whenComplete((offset, failure) -> history.add(new Entry.Attempted(
-                        topic, number, Entry.Attempted.UNSEEN_NODE, Attempt.DIRECT, fateOf(failure), sentAt, LabClock.now()))));
+                        topic,
+                        number,
+                        Entry.Attempted.UNSEEN_NODE,
+                        Attempt.DIRECT,
+                        fateOf(failure),
+                        sentAt,
+                        LabClock.now()))));
     }
 
     private static Fate fateOf(@Nullable Throwable failure) {

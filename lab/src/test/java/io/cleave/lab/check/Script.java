@@ -1,6 +1,5 @@
 package io.cleave.lab.check;
 
-import io.cleave.lab.history.Observations;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Change;
@@ -18,6 +17,7 @@ import io.cleave.lab.history.Entry;
 import io.cleave.lab.history.Entry.Fate;
 import io.cleave.lab.history.Entry.Reader;
 import io.cleave.lab.history.HistoryWriter;
+import io.cleave.lab.history.Observations;
 import io.cleave.lab.history.RunRecord;
 import io.cleave.lab.history.RunRecord.SeenCommit;
 import java.io.IOException;
@@ -181,7 +181,17 @@ public final class Script {
 
     public RunRecord run() {
         return new RunRecord(
-                at(0), at(SECONDS * 1000), events, commands, commits, commitsAtEnd, nodeRings, List.of(), 0, 0, observations);
+                at(0),
+                at(SECONDS * 1000),
+                events,
+                commands,
+                commits,
+                commitsAtEnd,
+                nodeRings,
+                List.of(),
+                0,
+                0,
+                observations);
     }
 
     public Findings findings() {

@@ -84,7 +84,8 @@ class PartsIT {
             "--report",
             folder.resolve("out.json").toString()
         };
-        assertThat(Invocation.of(check).succeeded().output()).contains("ok=true", "unanswered=0", "hot, slowest 1%", "load part", "children are adopted");
+        assertThat(Invocation.of(check).succeeded().output())
+                .contains("ok=true", "unanswered=0", "hot, slowest 1%", "load part", "children are adopted");
 
         Files.delete(folder.resolve("part-" + (HOSTS - 1)).resolve(PartResult.FILE));
         assertThat(Invocation.of(check).output()).contains("the result of a load part is missing");

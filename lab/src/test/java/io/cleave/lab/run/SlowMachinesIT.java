@@ -69,7 +69,8 @@ class SlowMachinesIT {
         }
         Report report = run.check(record);
         report.write(folder.resolve("report.json"));
-        JsonNode json = new ObjectMapper().readTree(folder.resolve("report.json").toFile());
+        JsonNode json =
+                new ObjectMapper().readTree(folder.resolve("report.json").toFile());
 
         assertThat(report.exitCode()).as(report.summary()).isZero();
         String slowDisk = machineStruckBy(record.events().get(0));

@@ -36,12 +36,20 @@ class SplitSubjectTest {
     }
 
     private static Table splitting(Table table, long parent, String key) {
-        Child child = new Child(21, table.partition(parent).orElseThrow().range(), Incarnation.NONE, Incarnation.NONE, 1, 0, 0);
+        Child child = new Child(
+                21, table.partition(parent).orElseThrow().range(), Incarnation.NONE, Incarnation.NONE, 1, 0, 0);
         Split.Terms terms = new Split.Terms(0, false, Split.Terms.NO_NEIGHBOUR, "", key);
         return after(
                 table,
                 new Change.PutSplit(new Split(
-                        20, parent, Incarnation.NONE, Phase.INTENT, List.of(child), terms, 0, new Split.Timeline(0, 0, 0, 0, ""))));
+                        20,
+                        parent,
+                        Incarnation.NONE,
+                        Phase.INTENT,
+                        List.of(child),
+                        terms,
+                        0,
+                        new Split.Timeline(0, 0, 0, 0, ""))));
     }
 
     private static SplitSubject hot0(Table table, long busiestHash) {
@@ -61,9 +69,15 @@ class SplitSubjectTest {
 
     @Test
     void asksForTheBusiestPieceAtAPaceThatTakesAsLongAsTheWhole() {
-        assertThat(hot0(SEEDED, HOT.range().last()).order()).extracting("partition", "topicsPerSecond").containsExactly("0", 800);
-        assertThat(hot0(DIVIDED, HOT.range().last()).order()).extracting("partition", "topicsPerSecond").containsExactly("11", 600);
-        assertThat(hot0(DIVIDED, Long.MIN_VALUE).order()).extracting("partition", "topicsPerSecond").containsExactly("10", 200);
+        assertThat(hot0(SEEDED, HOT.range().last()).order())
+                .extracting("partition", "topicsPerSecond")
+                .containsExactly("0", 800);
+        assertThat(hot0(DIVIDED, HOT.range().last()).order())
+                .extracting("partition", "topicsPerSecond")
+                .containsExactly("11", 600);
+        assertThat(hot0(DIVIDED, Long.MIN_VALUE).order())
+                .extracting("partition", "topicsPerSecond")
+                .containsExactly("10", 200);
     }
 
     @Test

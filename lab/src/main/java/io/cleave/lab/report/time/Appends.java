@@ -17,9 +17,13 @@ record Appends(List<Weighted> sorted) {
     static Appends of(List<Findings> parts, Predicate<Stratum> chosen) {
         List<Weighted> all = new ArrayList<>();
         for (int part = 0; part < parts.size(); part++) {
-            for (Stratum stratum : parts.get(part).waitSamples().stream().filter(chosen).toList()) {
+            for (Stratum stratum :
+                    parts.get(part).waitSamples().stream().filter(chosen).toList()) {
                 for (Sample sample : stratum.samples()) {
-                    all.add(new Weighted(sample, part, (double) stratum.appends() / stratum.samples().size()));
+                    all.add(new Weighted(
+                            sample,
+                            part,
+                            (double) stratum.appends() / stratum.samples().size()));
                 }
             }
         }
@@ -54,6 +58,9 @@ record Appends(List<Weighted> sorted) {
     }
 
     double mean(ToDoubleFunction<Weighted> amount) {
-        return sorted.stream().mapToDouble(each -> each.appends() * amount.applyAsDouble(each)).sum() / count();
+        return sorted.stream()
+                        .mapToDouble(each -> each.appends() * amount.applyAsDouble(each))
+                        .sum()
+                / count();
     }
 }

@@ -32,10 +32,13 @@ final class CulpritTables {
                 .forEach(member -> machines.put(member.id(), member.info().machine()));
         Grid grid = new Grid("slowest", "What the slowest 1% went through", "place", "% of them", "% of all");
         Appends all = Appends.of(parts, stratum -> true);
-        addWorst(grid, all, each -> Stream.of(each.sample().owner(), each.sample().relay())
-                .filter(machines::containsKey)
-                .map(machines::get)
-                .distinct());
+        addWorst(
+                grid,
+                all,
+                each -> Stream.of(each.sample().owner(), each.sample().relay())
+                        .filter(machines::containsKey)
+                        .map(machines::get)
+                        .distinct());
         addWorst(grid, all, each -> node(each.sample().owner(), "owner", machines));
         addWorst(grid, all, each -> node(each.sample().relay(), "relay", machines));
         if (parts.size() > 1) {
@@ -79,7 +82,13 @@ final class CulpritTables {
                         TreeMap::new,
                         Collectors.toList()));
         Grid grid = new Grid(
-                "blamed", "Machines that Cleave named as slow", "machine", "seconds", "first at s", "worst ms", "usual ms");
+                "blamed",
+                "Machines that Cleave named as slow",
+                "machine",
+                "seconds",
+                "first at s",
+                "worst ms",
+                "usual ms");
         byMachineAndCause.forEach((name, blames) -> {
             Culprit worst = blames.stream()
                     .map(Blame::culprit)

@@ -1,10 +1,10 @@
 package io.cleave.lab.report.time;
 
-import java.util.function.ToDoubleFunction;
-import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 
 /**
  * One table of a report.

@@ -17,7 +17,8 @@ final class HostTables {
     private HostTables() {}
 
     static Grid ofCores(List<HostTime> hosts) {
-        Grid grid = new Grid("cores", "The machines' cores, by the nodes' threads and other processes", "use", "cores", "queued");
+        Grid grid = new Grid(
+                "cores", "The machines' cores, by the nodes' threads and other processes", "use", "cores", "queued");
         if (hosts.stream().allMatch(host -> host.cores().isEmpty())) {
             return grid;
         }
@@ -44,14 +45,18 @@ final class HostTables {
     }
 
     private static double total(List<HostTime> hosts, CoreUse use) {
-        return hosts.stream().mapToDouble(host -> host.cores().getOrDefault(use, 0.0)).sum();
+        return hosts.stream()
+                .mapToDouble(host -> host.cores().getOrDefault(use, 0.0))
+                .sum();
     }
 
     /** By the lab, or by a real host, whose share goes to all the machines on it. */
     static Grid ofWithheld(List<HostTime> hosts) {
-        Grid grid = new Grid("withheld", "Machines that lost the most time", "machine", "% to the lab", "% to the host");
+        Grid grid =
+                new Grid("withheld", "Machines that lost the most time", "machine", "% to the lab", "% to the host");
         for (HostTime host : hosts) {
-            double all = host.cores().values().stream().mapToDouble(each -> each).sum();
+            double all =
+                    host.cores().values().stream().mapToDouble(each -> each).sum();
             double stolen = all > 0 ? 100 * host.cores().getOrDefault(CoreUse.STOLEN, 0.0) / all : 0;
             host.starved().forEach((machine, share) -> {
                 if (share > 0 || (stolen >= 1 && hosts.size() > 1)) {
@@ -70,7 +75,11 @@ final class HostTables {
         if (roundTrips.count() + syncs.count() > 0) {
             grid.add("a bare round trip", roundTrips.at(0.5), roundTrips.at(0.9), roundTrips.at(1));
             grid.add("a bare sync", syncs.at(0.5), syncs.at(0.9), syncs.at(1));
-            grid.add("an append: two round trips and a sync", 2 * roundTrips.at(0.5) + syncs.at(0.5), Double.NaN, Double.NaN);
+            grid.add(
+                    "an append: two round trips and a sync",
+                    2 * roundTrips.at(0.5) + syncs.at(0.5),
+                    Double.NaN,
+                    Double.NaN);
         }
         return grid;
     }

@@ -68,10 +68,11 @@ final class PhaseTables {
             phases.add("the cutover is committed", Stream.of(at));
             phases.add(
                     "children are adopted",
-                    moving.stream().flatMap(child -> milestones.adoptions.stream()
-                            .filter(adoption -> adoption.range().equals(child.range()) && adoption.at() >= at)
-                            .map(Milestones.Adoption::at)
-                            .limit(1)));
+                    moving.stream()
+                            .flatMap(child -> milestones.adoptions.stream()
+                                    .filter(adoption -> adoption.range().equals(child.range()) && adoption.at() >= at)
+                                    .map(Milestones.Adoption::at)
+                                    .limit(1)));
             addSpread(phases, cutover.commit().ringVersion());
         });
         phases.add("it has ended", first(steps, split -> !split.phase().isOpen()));
@@ -115,9 +116,12 @@ final class PhaseTables {
         Map<Happening, List<Incarnation>> victims = new HashMap<>();
         milestones.endedAt.forEach((incarnation, at) -> run.events().stream()
                 .filter(event -> event.mayHaveEnded(incarnation.node(), at)
-                        || (event.action().equals("restart_all") && event.fired() && wasLiveAt(incarnation, event.firedAt(), at)))
+                        || (event.action().equals("restart_all")
+                                && event.fired()
+                                && wasLiveAt(incarnation, event.firedAt(), at)))
                 .max(Comparator.comparingLong(Happening::firedAt))
-                .ifPresent(fault -> victims.computeIfAbsent(fault, absent -> new ArrayList<>()).add(incarnation)));
+                .ifPresent(fault -> victims.computeIfAbsent(fault, absent -> new ArrayList<>())
+                        .add(incarnation)));
         return run.events().stream()
                 .filter(event -> victims.containsKey(event) && !event.action().equals("rolling_restart"))
                 .map(fault -> ofFault(fault, Objects.requireNonNull(victims.get(fault))));
@@ -147,11 +151,12 @@ final class PhaseTables {
                         .map(Milestones.Adoption::at));
         phases.add(
                 "they have joined again",
-                victims.stream().flatMap(victim -> milestones.joinings.stream()
-                        .filter(joining -> joining.incarnation().node() == victim.node()
-                                && joining.incarnation().logId() > victim.logId())
-                        .map(Milestones.Joining::at)
-                        .limit(1)));
+                victims.stream()
+                        .flatMap(victim -> milestones.joinings.stream()
+                                .filter(joining -> joining.incarnation().node() == victim.node()
+                                        && joining.incarnation().logId() > victim.logId())
+                                .map(Milestones.Joining::at)
+                                .limit(1)));
         return phases.grid;
     }
 

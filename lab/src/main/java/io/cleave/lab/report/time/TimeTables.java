@@ -14,7 +14,8 @@ public final class TimeTables {
     public static List<Grid> of(RunRecord run, List<Findings> parts) {
         Observations seen = run.observations();
         PhaseTables phases = new PhaseTables(run, parts);
-        List<Grid> grids = new ArrayList<>(List.of(StageTable.of(parts, seen.waits()), HostTables.ofLimits(seen.hosts())));
+        List<Grid> grids =
+                new ArrayList<>(List.of(StageTable.of(parts, seen.waits()), HostTables.ofLimits(seen.hosts())));
         phases.ofSplits().forEach(grids::add);
         phases.ofFaults().forEach(grids::add);
         grids.add(HostTables.ofCores(seen.hosts()));

@@ -54,7 +54,9 @@ class TimeTablesTest {
                 List.of(new ClusterWaits.OfNode(1, "m", owner, 0), new ClusterWaits.OfNode(3, "m", relay, 0)));
         run.observations = new Observations(
                 List.of(),
-                LongStream.rangeClosed(1, 11).mapToObj(second -> WaitsSeen.of(waits, at(1000 * second))).toList());
+                LongStream.rangeClosed(1, 11)
+                        .mapToObj(second -> WaitsSeen.of(waits, at(1000 * second)))
+                        .toList());
     }
 
     private List<Grid> tables() {
