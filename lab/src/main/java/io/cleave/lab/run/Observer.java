@@ -1,5 +1,6 @@
 package io.cleave.lab.run;
 
+import io.cleave.core.metrics.ClusterWaits;
 import io.cleave.lab.cluster.GatewayProcess;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.lab.cluster.ServerProcess;
@@ -88,9 +89,12 @@ final class Observer implements AutoCloseable {
 
     private void askForWaits(AdminClient admin) {
         try {
-            waits.add(WaitsSeen.of(admin.waits(), LabClock.now()));
+            ClusterWaits told = admin.waits();
+            if (!told.nodes().isEmpty()) {
+                waits.add(WaitsSeen.of(told, LabClock.now()));
+            }
         } catch (AdminException noLeaseHolder) {
-            // Or it is too old to tell. Appends are then divided by the nearest answer, or not at all.
+            // Appends are then divided by the nearest answer, or not at all.
         }
     }
 
