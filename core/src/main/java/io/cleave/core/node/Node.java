@@ -11,6 +11,7 @@ import io.cleave.core.metrics.NodeLatencies;
 import io.cleave.core.metrics.NodeStatus;
 import io.cleave.core.metrics.StageMeter;
 import io.cleave.core.metrics.Timings;
+import io.cleave.core.node.serve.Crowding;
 import io.cleave.core.node.serve.RequestHandler;
 import io.cleave.core.node.serve.RingFetcher;
 import io.cleave.core.node.state.Broker;
@@ -96,14 +97,7 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         catchUp = new RingFetcher(environment);
         stages = new StageMeter(latencies, environment.clock());
         run = environment.random().nextLong();
-        relays = new Relays(
-                settings.relayAbove(),
-                settings.relayBytes(),
-                run,
-                environment.network(),
-                environment.clock(),
-                latencies,
-                this);
+        relays = new Relays(settings, environment, run, latencies, this);
         nextHeartbeatNanos = environment.clock().nanos();
         heardFromCoordinatorNanos = nextHeartbeatNanos;
     }
@@ -159,10 +153,9 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         return current == null ? Long.MIN_VALUE : current.state.log.gathersUntilNanos();
     }
 
-    /** See {@link OwnLog#backlogBytes}. */
-    public long logBacklogBytes() {
+    public Crowding crowding() {
         Owner current = owner();
-        return current == null ? 0 : current.state.log.backlogBytes();
+        return current == null ? Crowding.NONE : current.handler.crowding();
     }
 
     /** Whether the coordinator that it knows of has stopped answering, so that the store should be asked for news. */
@@ -468,9 +461,10 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         Address coordinator = table.leader().peer();
         feedTrouble = current == null ? "" : current.deliveryTrouble();
         if (current != null) {
-            Timings timings = stages.report(
-                    current.state.log.copyRoundTrips(),
-                    relays.advisor.roundTrips(environment.clock().nanos()));
+            long now = environment.clock().nanos();
+            Timings timings = stages.report(current.state.log.copyRoundTrips(), relays.advisor.roundTrips(now));
+            relays.advisor.setHot(
+                    () -> current.loads.hotRanges(now), timings.stages().queueMicros());
             environment.network().send(coordinator, current.heartbeat(machineBusyPercent, timings));
             current.sweeps.report();
             if (leaving) {

@@ -58,8 +58,9 @@ public final class Cluster {
     private Cluster(World world, ClusterShape shape, Function<Cluster, LogLayer> logLayer, boolean verifiesStore) {
         this.verifiesStore = verifiesStore;
         this.world = world;
-        this.shape = shape;
+        this.shape = Boolean.getBoolean("sim.continuing") ? shape.continuingLogs() : shape;
         wire = new SimulatedNetwork(world);
+        wire.mostBytesToLogs = shape.mostBytesUnderWay();
         store = new FakeStore(world, wire);
         stores = new Stores(this);
         meanings = new TableMeanings(world);

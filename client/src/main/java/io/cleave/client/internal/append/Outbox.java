@@ -1,8 +1,13 @@
 package io.cleave.client.internal.append;
 
 import io.cleave.client.internal.transport.Transport;
+import io.cleave.common.RangeTags;
+import io.cleave.common.Tags;
+import io.cleave.core.ring.HashRange;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Predicate;
+import org.apache.kafka.common.protocol.ApiMessage;
 
 /** The queues that have something to send over one connection, and when its next request is due. */
 final class Outbox {
@@ -15,20 +20,29 @@ final class Outbox {
 
     private static final int SLOWEST_ROUND_TRIP = 15;
 
+    /** What a connection to a node is for. */
+    enum Lane {
+        ORDINARY,
+        CARRIERS,
+        /** Topics of the node's other partitions, while one has a queue. */
+        QUIET
+    }
+
     final Transport transport;
     final int node;
-    final boolean isForCarriers;
+    final Lane lane;
     final RelayChoice relays;
     final OutageBackoff backoff = new OutageBackoff();
     private final ArrayDeque<PartitionQueue> queues = new ArrayDeque<>();
     private final RequestWindow window = new RequestWindow();
     private long lastSentNanos = Long.MIN_VALUE;
     private long roundTripNanos;
+    private List<HashRange> hot = List.of();
     private boolean urgent;
     private boolean direct = true;
 
-    Outbox(Transport transport, int node, boolean isForCarriers, long clientSeed) {
-        this.isForCarriers = isForCarriers;
+    Outbox(Transport transport, int node, Lane lane, long clientSeed) {
+        this.lane = lane;
         relays = new RelayChoice(clientSeed);
         this.transport = transport;
         this.node = node;
@@ -37,6 +51,16 @@ final class Outbox {
     void add(PartitionQueue queue) {
         queue.outbox = this;
         queues.add(queue);
+    }
+
+    /** For each of the node's answers, whichever lane it came by. */
+    void noteHotRanges(ApiMessage response) {
+        hot = window.isQueued() ? RangeTags.rangesIn(Tags.HOT_RANGES, response) : List.of();
+    }
+
+    /** Whether appends to that hash would wait here behind those of another partition, for which the node is too slow. */
+    boolean wouldHoldUp(long hash) {
+        return !hot.isEmpty() && !backoff.isProbing() && hot.stream().noneMatch(range -> range.contains(hash));
     }
 
     void removeIf(Predicate<PartitionQueue> chosen) {
@@ -80,7 +104,14 @@ final class Outbox {
     }
 
     boolean canSend() {
-        return !queues.isEmpty() && (backoff.isProbing() ? window.unanswered() == 0 : window.hasRoom());
+        return !queues.isEmpty() && (backoff.isProbing() ? window.unanswered() == 0 : hasRoom());
+    }
+
+    /** A request takes only one batch of a topic, so a very busy one needs more requests than others do. */
+    private boolean hasRoom() {
+        return window.hasRoom()
+                || (window.unanswered() < PartitionQueue.WINDOW
+                        && queues.element().hasFullBatchWaiting());
     }
 
     /** A relay couldn't make such requests any fuller. A backlog doesn't count if the owner's slowness made it, for then all clients have one. */
@@ -100,12 +131,13 @@ final class Outbox {
     /** Puts one batch from each of the first queues on the flight, which must be sent unless it stays empty. */
     void load(InFlightRequest flight, long wallMillis) {
         int bytes = 0;
+        int requeued = 0;
         if (backoff.isProbing()) {
             window.startSlowly();
         }
-        int most = backoff.isProbing() ? MAX_PROBE_TOPICS : window.topicsPerRequest();
-        // Direct ones too: they are mainly for fresh advice, and a large one would wait its turn.
-        int full = relays.areAdvised() ? window.bytesPerRelayedRequest() : RequestWindow.MAX_BYTES;
+        int most = backoff.isProbing() ? MAX_PROBE_TOPICS : window.topicsPerRequest(queues.size());
+        int full = relays.areAdvised() && flight.via() == null ? window.bytesBesideRelays() : RequestWindow.MAX_BYTES;
+        PartitionQueue unfinished = null;
         for (int left = Math.min(queues.size(), most); left > 0 && bytes < full; left--) {
             PartitionQueue queue = queues.remove();
             queue.outbox = null;
@@ -114,9 +146,18 @@ final class Outbox {
                 flight.batches().add(batch);
                 bytes += batch.maxBytes();
             }
-            if (queue.canSend()) {
+            if (unfinished == null && window.sharesBacklog() && queue.hasFullBatchWaiting() && queue.canSend()) {
+                unfinished = queue;
+                left = Math.min(left + 1, queues.size() + 1 - requeued);
+            } else if (queue.canSend()) {
                 add(queue);
+                requeued++;
             }
+        }
+        // Its next turn would come only after all the others', by when it would have more than another batch.
+        if (unfinished != null) {
+            unfinished.outbox = this;
+            queues.addFirst(unfinished);
         }
         urgent &= !queues.isEmpty();
         if (bytes > 0) {

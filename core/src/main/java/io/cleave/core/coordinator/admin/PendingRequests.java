@@ -78,6 +78,7 @@ public final class PendingRequests {
     private final FailureDetector failureDetector;
     private final PartitionLoads loads;
     private final LoadSurveys surveys;
+    private final boolean prefersFollowers;
     private final Membership membership;
     private final FormatUpgrade formats;
     private final OwnerPoll poll;
@@ -90,7 +91,9 @@ public final class PendingRequests {
             LoadSurveys surveys,
             FormatUpgrade formats,
             Membership membership,
-            Network network) {
+            Network network,
+            boolean prefersFollowers) {
+        this.prefersFollowers = prefersFollowers;
         poll = new OwnerPoll(time, network);
         this.membership = membership;
         this.formats = formats;
@@ -148,6 +151,8 @@ public final class PendingRequests {
 
     private static boolean mayPoll(Waiting waiting) {
         return waiting.request instanceof OperatorRequest.SetRetention
+                || waiting.request instanceof OperatorRequest.AddFamily
+                || waiting.request instanceof OperatorRequest.RemoveFamily
                 || waiting.request instanceof OperatorRequest.RaiseFormatLevel;
     }
 
@@ -216,10 +221,10 @@ public final class PendingRequests {
             });
         }
         if (waiting.request instanceof OperatorRequest.AddFamily add) {
-            return FamilyChanges.add(add.family(), draft, index.table());
+            return familyChanges(draft, index).add(add);
         }
         if (waiting.request instanceof OperatorRequest.RemoveFamily remove) {
-            return FamilyChanges.remove(remove.prefix(), draft, index.table());
+            return familyChanges(draft, index).remove(remove);
         }
         if (waiting.request instanceof OperatorRequest.AddToken add) {
             return TokenChanges.add(add, draft, index.table());
@@ -234,6 +239,10 @@ public final class PendingRequests {
             return membership.acceptLoss(loss.node(), waiting.basis, draft, index.table());
         }
         return new ClusterChanges(draft, index.table()).apply(waiting.request);
+    }
+
+    private FamilyChanges familyChanges(CommitDraft draft, TableIndex index) {
+        return new FamilyChanges(draft, index.table(), () -> poll.awaitPledges(false, index));
     }
 
     /** Topics that exist can't be refused their memory later, so they would take it from the reserve for failovers. */
@@ -301,8 +310,8 @@ public final class PendingRequests {
                 .filter(answer -> index.table().isLive(parent.owner()))
                 .orElseThrow(() -> RefusedException.notYet(
                         "partition %d isn't being served just now; 'cleave status' says why".formatted(parent.id())));
-        OperatorAnswer.OfSplit plan =
-                new SplitPlanner(request, parent, index, failureDetector, loads).plan(survey, draft.wallMillis());
+        OperatorAnswer.OfSplit plan = new SplitPlanner(request, parent, index, failureDetector, loads, prefersFollowers)
+                .plan(survey, draft.wallMillis());
         if (!request.dryRun()) {
             Split split = plan.split();
             inTheWay.forEach(move -> draft.put(SplitEdits.ended(

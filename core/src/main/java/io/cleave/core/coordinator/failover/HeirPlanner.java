@@ -106,15 +106,16 @@ public final class HeirPlanner {
      * would kill one heir after another. Only its own node is always given it back. That has forgotten all it had, so a
      * follower goes before it.
      */
-    Map<Partition, Member> of(Incarnation dead, TableIndex index, Placement placement) {
+    Map<Partition, Member> of(Incarnation dead, List<Member> followers, TableIndex index, Placement placement) {
         Member self = index.memberOf(dead);
         if (failureDetector.isFit(self.incarnation()) && !self.draining()) {
             long bytes =
                     index.ownedBy(dead).stream().mapToLong(loads::heapBytesOf).sum();
-            Member heir = followerAmong(index.table().members(), dead)
+            Member heir = followersAmong(followers, dead)
                     .filter(follower -> !failureDetector.isRetiring(follower)
                             && !failureDetector.lacksStore(follower.incarnation())
                             && placement.hasRoomWithReserve(follower, bytes))
+                    .findFirst()
                     .orElse(self);
             return share(dead, List.of(heir), Map.of(), index, placement);
         }
@@ -124,6 +125,14 @@ public final class HeirPlanner {
         List<Member> ready =
                 fit.stream().filter(new HashSet<>(planned.values())::contains).toList();
         return share(dead, ready.isEmpty() ? followerOr(fit, dead) : ready, planned, index, placement);
+    }
+
+    /** The nodes that follow any log. They are found once for all the dead, who in a restart are all the nodes. */
+    List<Member> followers(TableIndex index) {
+        return index.table().members().stream()
+                .filter(member ->
+                        !failureDetector.followedBy(member.incarnation()).equals(Incarnation.NONE))
+                .toList();
     }
 
     /** How many suspects were heard again before they could be evicted. */
@@ -162,15 +171,15 @@ public final class HeirPlanner {
 
     /** Any other heir would have the whole replay before it. */
     private List<Member> followerOr(List<Member> candidates, Incarnation writer) {
-        return followerAmong(candidates, writer).map(List::of).orElse(candidates);
+        List<Member> followers = followersAmong(candidates, writer).toList();
+        return followers.isEmpty() ? candidates : followers;
     }
 
-    private Optional<Member> followerAmong(List<Member> candidates, Incarnation writer) {
+    private Stream<Member> followersAmong(List<Member> candidates, Incarnation writer) {
         return candidates.stream()
                 .filter(member ->
                         failureDetector.followedBy(member.incarnation()).equals(writer))
-                .filter(member -> failureDetector.isFit(member.incarnation()))
-                .findFirst();
+                .filter(member -> failureDetector.isFit(member.incarnation()));
     }
 
     /** The answer is of no interest. Asking connects us to the log's bookies, and loads the code that talks to them. */
@@ -212,7 +221,12 @@ public final class HeirPlanner {
         if (!heirs.isEmpty()) {
             for (Partition partition : heaviestFirst) {
                 long bytes = loads.heapBytesOf(partition);
+                // A follower is worth more than the split that its child would have to leave.
                 Predicate<Member> apart = apartFromHandOver(partition, index)
+                        .or(member ->
+                                failureDetector.followedBy(member.incarnation()).equals(dead)
+                                        && heirs.contains(member)
+                                        && !partition.isGivenBy(member.incarnation()))
                         .and(member -> !failureDetector.gotStuckOn(partition, member.id()));
                 // Its own node has held it before, so needs no margin for a wrong guess. A hot suspect and its
                 // neighbours still count as fit, but have enough to do without reading its log.

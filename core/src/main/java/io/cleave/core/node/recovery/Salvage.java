@@ -5,6 +5,7 @@ import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.item.ItemMap;
 import io.cleave.core.log.EntryHeader;
 import io.cleave.core.log.Logs;
+import io.cleave.core.log.RecordPosition;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -40,7 +41,9 @@ final class Salvage {
     /** As {@link #run}, and with the items that the lost entries may have adopted. If it fails, the replay is empty. */
     CompletableFuture<Replay> runWithEarlierHolders(Logs logs) {
         return run().thenCompose(damaged -> new EarlierHolders(logs, replayer, damaged).find())
-                .thenCompose(this::applyWhatIsLeft)
+                .thenCompose(earlier -> applyWhatIsLeft(earlier)
+                        .thenApply(whole ->
+                                !whole.hasGaps() && whole.hasOpenContinuation() ? whole.withEarlier(earlier) : whole))
                 .whenComplete((whole, failure) -> {
                     if (failure != null) {
                         replay.clear();
@@ -68,7 +71,9 @@ final class Salvage {
     }
 
     private CompletableFuture<Replay> applyWhatIsLeft(ItemMap earlier) {
+        long lostAt = Math.min(replay.firstLostEntry(), end);
         replay.clear();
+        replay.bases().giveSalvaged(earlier, new RecordPosition(replay.logId(), lostAt, EntryHeader.BYTES));
         return scan.forwards(Math.min(start, end - 1), end, (entry, bytes) -> {
                     bytes.ifPresentOrElse(left -> replay.apply(entry, left), () -> replay.passOver(entry, earlier));
                     return true;
