@@ -37,6 +37,13 @@ public final class Client {
 
     private static final Pattern DEFAULT_ID_OF_KAFKA_PYTHON = Pattern.compile("kafka-python-[0-9.]+");
 
+    /** KIP-951. */
+    private static final short FIRST_PRODUCE_WITH_LEADERS = 10;
+
+    /** A binding gives its own release first, and then the library's. */
+    private static final Pattern LIBRDKAFKA_2_OR_LATER =
+            Pattern.compile("(.*rdkafka-|(?!.*rdkafka-))([2-9]|[1-9][0-9])\\..*");
+
     private final ClientKind shown;
     private final ApiKeys request;
     private final short version;
@@ -89,9 +96,12 @@ public final class Client {
                 && (shown.asksInVersionsForOneBroker || looksLikeSarama() || mayBeSarama());
     }
 
-    /** Whether another of its connections may be one that {@link #needsOneBroker}. */
+    /**
+     * Whether another of its connections may be one that {@link #needsOneBroker}. kafka-python 2.1 to 2.3 names itself only on its first,
+     * and must be shown the same leaders on all.
+     */
     public boolean mayHaveAHome() {
-        return mayKnowStandIns();
+        return mayKnowStandIns() || shown.namesKafkaPython;
     }
 
     // Appends
@@ -112,13 +122,28 @@ public final class Client {
     }
 
     /** On the I/O thread, for a batch without sequence numbers. */
-    public void notePlainBatch(long ringVersion) {
+    public void notePlainBatch() {
         if (!shown.hasSentPlainBatch) {
             shown.hasSentPlainBatch = true;
         }
-        if (shown.leaderChanges.isEmpty() && mayOvertakeItsBatches()) {
-            shown.leaderChanges = Optional.of(new LeaderChanges(ringVersion));
-        }
+    }
+
+    /** False once the connection has shown that it is a consumer's. */
+    public boolean mayAppend() {
+        return shown.producer || shown.onlyAdministers;
+    }
+
+    /**
+     * Whether a refused append names the new leader. franz-go 1.21.3 to 1.22.2 would stay with that node even when it has failed, and a
+     * producer that {@link #hasBatchesToOvertake} must not hear of it so soon.
+     */
+    public boolean takesLeadersFromAppends() {
+        return version >= FIRST_PRODUCE_WITH_LEADERS && (isJava() || isLibrdkafka()) && !hasBatchesToOvertake();
+    }
+
+    /** It sends a refused batch to the leader that the refusal names without a backoff, and asks for metadata too. */
+    public boolean followsHintsAtOnce() {
+        return version >= FIRST_PRODUCE_WITH_LEADERS && isJava();
     }
 
     /**
@@ -134,14 +159,14 @@ public final class Client {
         return shown.hasSentPlainBatch && !isLibrdkafka();
     }
 
-    /** Empty unless it has {@link #leaderChanges}. */
-    public Optional<RefusedBatches> refusedBatches() {
-        return shown.leaderChanges.map(present -> shown.refusedBatches);
+    /** Whether it may send to a new leader ahead of batches that this connection has carried, and that have yet to be refused. */
+    public boolean hasBatchesToOvertake() {
+        return shown.hasSentPlainBatch && mayOvertakeItsBatches();
     }
 
-    /** Empty unless it may send to a new leader ahead of batches that the former one has yet to refuse. */
-    public Optional<LeaderChanges> leaderChanges() {
-        return shown.leaderChanges;
+    /** Empty unless it {@link #hasBatchesToOvertake}. */
+    public Optional<RefusedBatches> refusedBatches() {
+        return hasBatchesToOvertake() ? Optional.of(shown.refusedBatches) : Optional.empty();
     }
 
     public WithheldLeaders withheldLeaders() {
@@ -170,9 +195,9 @@ public final class Client {
         return request == ApiKeys.FETCH && version == 4 && !recoversFromRefusals() && !isLibrdkafka();
     }
 
-    /** Whether a refused fetch names the new leader. librdkafka's recovery from a move has been tested only by way of metadata. */
+    /** Whether a refused fetch names the new leader. librdkafka's recovery has been tested only by way of metadata, and franz-go may never leave that node. */
     public boolean takesLeadersFromFetches() {
-        return !isLibrdkafka();
+        return isJava();
     }
 
     // Metadata
@@ -249,6 +274,14 @@ public final class Client {
         return isLibrdkafka() && shown.endFollowsAnAddition;
     }
 
+    /**
+     * It gives an aborted transaction's sequence numbers to the next, although those batches may be stored or under way. If its abort
+     * is answered with UNKNOWN_PRODUCER_ID, it gets a new epoch and reports success.
+     */
+    public boolean canBeSentForAnEpochAfterAnAbort() {
+        return isLibrdkafka() && LIBRDKAFKA_2_OR_LATER.matcher(shown.release).matches();
+    }
+
     /** It never asks for its offsets again after a refusal, but does after a lost connection. */
     public boolean refetchesOffsetsOnlyAfterHangUp() {
         return mayBeLibrdkafka();
@@ -311,9 +344,10 @@ public final class Client {
                 || (shown.software == Software.UNNAMED && shown.hasOldestGreeting);
     }
 
-    /** Only for a request for metadata. Release 2.0 names no software, and greets on its first connection alone. */
+    /** Only for a request for metadata. Up to release 2.3 it greets on its first connection alone, and release 2.0 names no software. */
     private boolean mayBeKafkaPython() {
-        return shown.namesKafkaPython || (shown.software == Software.UNNAMED && version <= 1 && !looksLikeSarama());
+        boolean isUpTo23 = version <= 1 || ((version == 7 || version == 8) && shown.countsFromOne);
+        return shown.namesKafkaPython || (shown.software == Software.UNNAMED && isUpTo23 && !looksLikeSarama());
     }
 
     /** Streams puts this into every id of its consumers. */

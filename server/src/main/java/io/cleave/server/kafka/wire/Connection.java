@@ -14,6 +14,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -115,12 +116,13 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     public Connection afterLogin(ClientKind.Greeted greeted) {
         greeting.loggedIn();
         clientKind.noteLogin(greeted);
-        noteSoftware(greeted.software());
+        noteSoftware(greeted.software(), greeted.release());
         return this;
     }
 
     /** What the client has called itself. */
-    void noteSoftware(String name) {
+    void noteSoftware(String name, String release) {
+        clientKind.noteRelease(release);
         clientKind.noteSoftware(name);
         if (clientKind.client().keepsItsConnectionToAnOldAddress()) {
             wrongNode.countAppendsAndFetches();
@@ -146,6 +148,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
     Executor thread() {
         return channel.eventLoop();
+    }
+
+    boolean isOnItsThread() {
+        return channel.eventLoop().inEventLoop();
     }
 
     boolean isOpen() {
@@ -252,6 +258,16 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    boolean hasAnsweredAll() {
+        return open.isEmpty() && outbox.isEmpty();
+    }
+
+    void closeOutput() {
+        if (channel.isOpen() && channel instanceof DuplexChannel socket) {
+            socket.shutdownOutput();
+        }
+    }
+
     /** From any thread. An empty response sends nothing. */
     void finish(Slot slot, ByteBuf response) {
         if (channel.eventLoop().inEventLoop()) {
@@ -313,7 +329,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     /** A timer keeps its exception to itself, and a repeated one never runs again. The client would wait for work that is left undone. */
-    private Runnable guarded(Runnable timer) {
+    Runnable guarded(Runnable timer) {
         return () -> {
             try {
                 timer.run();
