@@ -53,6 +53,35 @@ retry. The kernel matches a packet to a local socket before routing it, and then
 A copy of a running process's folder is not what a crash leaves, so the process is stopped while it is copied. Doing that
 as the clock starts would add the lab's own pauses to the waits, so it is done at the end of the warm-up.
 
+## Slow machines
+
+At full size the worst waits came from machines that were slow and not dead. Every gain is timed against `dd0c27e`, so these faults had to work from outside the servers' code.
+The rejected options were judged by reasoning, and weren't built.
+
+| to take CPU away | verdict |
+| --- | --- |
+| a cgroup's quota | It needs root and changes the machine. It also stops a process only once its quota is used, so a node that is 25% busy would never feel it, which is the case that was seen. |
+| spinning threads on the same cores | The scheduler favours the waking server, and other tests would suffer. |
+| **SIGSTOP and SIGCONT** | Chosen. The kernel counts no stolen time for it, so Cleave must notice by its own late timers, as it must in a container. |
+
+The schedule keeps account of the time that it owes, so the share holds to 0.5% even if the lab wakes 4 ms late each time. On `dd0c27e`'s servers at 1,000 appends a second,
+a share of 0.5 on the hot owner raised each second's p99 from about 10 ms to 43 to 57 ms.
+
+| to delay syncs | verdict |
+| --- | --- |
+| device-mapper's delay, or FUSE | They need root, or put every read and write through the lab, also while nothing is wrong. |
+| a preloaded library | It would reach RocksDB too, but needs a C compiler wherever the lab runs. |
+| ptrace, or seccomp's notifications | Every sync would wait for the lab, and so for its collector, in the whole run. |
+| **a Java agent that waits before each sync** | Chosen. While there is no delay it costs one read of mapped memory. It misses RocksDB's own syncs, which no append waits for. |
+
+With 100 ms on every disk, the typical append on `dd0c27e`'s servers went from 7 ms to between 279 and 387 ms.
+
+**The hot targets** go by the load's own last appends. The lease holder's measure is missing while a fault has stopped it, and understates an owner that has fallen behind.
+A workload must not fail because Cleave has made relays needless, so a random machine then stands in, and the report says so.
+
+**A split of a hot partition that Cleave has already divided** takes its busiest piece. At the workload's own pace a piece of an eighth would end eight times sooner, and the faults that follow
+would strike after it. So the pace is scaled with the piece.
+
 ## 400 nodes on one machine
 
 A small node had 47 threads and 150 MiB. 400 of them need about 20,000 of Linux's 32,768 default process ids.

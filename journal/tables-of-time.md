@@ -1,0 +1,24 @@
+# How a report says where the time went
+
+At full size the main job's worst second was 13.6 s, and the report couldn't say why. [Independent testing](where-the-time-goes.md) needed probes that took about 6 cores.
+Every report now has [those tables](../docs/internals/lab.md#where-the-time-went).
+
+## Dividing a wait
+
+The client's stages are exact, since the history has every attempt. For the servers' stages there were three ways.
+
+| option | verdict |
+| --- | --- |
+| Each answer carries its own stages. | It is exact, but adds bytes and clock reads to every append, and stock clients wouldn't pass them on. Not built. |
+| Scrape every node's metrics each second. | A node that nobody scrapes loads none of Prometheus's client, so this would change the CPU and memory that the lab reports. Not built. |
+| **Ask the lease holder once a second.** | Chosen. It has each node's means from the heartbeats. |
+
+Means hide a stage's own tail. An append that sat in the socket of a stopped process shows under `network`, and only the table of what the slowest went through names the machine.
+
+A load machine may send back two megabytes, and a sum for each second, owner and size of wait would be far more. So it keeps 128 random appends for each size of wait, at four sizes to a doubling.
+Places are ranked by their share of the slowest 1% less their share of all appends. By the first alone, the hot owner would always lead.
+
+## Wrong guesses
+
+- Servers that are too old to tell first showed stages of 0 ms, which reads as a measurement. They are blank now.
+- The checker's scripted histories weren't legal tables, so the first test of a failover's phases found none.
