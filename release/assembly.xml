@@ -14,6 +14,8 @@
         <exclude>com.github.luben:*</exclude>
         <exclude>org.xerial.snappy:*</exclude>
         <exclude>net.java.dev.jna:*</exclude>
+        <exclude>io.reactivex.rxjava3:*</exclude>
+        <exclude>com.carrotsearch:*</exclude>
         <!-- TLS is the JDK's. -->
         <exclude>io.netty:netty-tcnative-boringssl-static</exclude>
         <!-- Annotations that only a compiler reads. -->
@@ -28,12 +30,16 @@
         <include>com.github.luben:*</include>
         <include>org.xerial.snappy:*</include>
         <include>net.java.dev.jna:*</include>
+        <!-- Only a stock bookie uses these, and their many small classes compress better outside a jar. -->
+        <include>io.reactivex.rxjava3:*</include>
+        <include>com.carrotsearch:*</include>
       </includes>
       <unpack>true</unpack>
       <unpackOptions>
         <includes>
           <include>org/**</include>
           <include>com/**</include>
+          <include>io/**</include>
           <include>librocksdbjni-linux64.so</include>
           <include>librocksdbjni-linux-aarch64.so</include>
           <include>linux/amd64/*</include>
