@@ -5,7 +5,10 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** What Linux's /proc says about a process. Elsewhere, or once the process is gone, it says nothing. */
@@ -27,6 +30,33 @@ public final class Proc {
         } catch (IOException | UncheckedIOException e) {
             return true;
         }
+    }
+
+    /** @param queuedNanos for which it was ready to run, but had no core */
+    public record ThreadClock(String name, long ranNanos, long queuedNanos) {}
+
+    /** By thread id. */
+    public static Map<Integer, ThreadClock> threadClocks(long pid) {
+        Map<Integer, ThreadClock> clocks = new HashMap<>();
+        for (int thread : threadsOf(pid)) {
+            Path task = folder(pid).resolve("task/" + thread);
+            for (String name : lines(task.resolve("comm"))) {
+                for (String line : lines(task.resolve("schedstat"))) {
+                    String[] nanos = line.split(" ", -1);
+                    clocks.put(thread, new ThreadClock(name, Long.parseLong(nanos[0]), Long.parseLong(nanos[1])));
+                }
+            }
+        }
+        return clocks;
+    }
+
+    /** All cores' time in hundredths of a second: user, nice, system, idle, waiting for disks, two kinds of interrupt, and stolen. */
+    public static long[] machineTicks() {
+        return lines(Path.of("/proc/stat")).stream()
+                .limit(1)
+                .flatMap(line -> Arrays.stream(line.split(" +")).skip(1).limit(8))
+                .mapToLong(Long::parseLong)
+                .toArray();
     }
 
     static List<Integer> threadsOf(long pid) {
