@@ -60,4 +60,31 @@ Taking its home away by that sign was rejected: a Sarama whose first request has
 
 ## Measurements
 
-They are still to be taken.
+`stock-split` with `duration=20s`, on an idle machine of 32 cores, alternately before and after the change. Each figure is one run, in ms.
+
+| figure | before | after | target |
+| --- | --- | --- | --- |
+| writers' worst second | 99, 110, 102 | 102, 64, 69 | 20 |
+| the longest wait | 151, 142, 173 | 204, 185, 186 | 100 |
+| the split's pause | 3, 5, 2 | 38, 27, 7 | |
+| other partitions' p99, against that before the split | 4.8, 2.8, 1.9 times | 1.3, 1.2, 1.2 times | |
+| readers' worst second | 88, 96, 89 | 79, 95, 89 | 40 |
+
+The host took 33 s of CPU from the first run after the change, and at most 8 s from the others. **The target is missed, and the pause and the longest wait got worse.** The cause wasn't measured.
+A guess is cold code: the split is the first time that a process runs a lane's lines or encodes these messages, and that happens on the peers' thread, which also carries the seal. The nodes' warm-up rehearses relays, but not this.
+Passed batches also reach the destination at once, while it is still adopting.
+
+Independent testing ran 18 producers and five groups of five libraries on four nodes, on a crowded machine. Each row is one run.
+
+| run | result |
+| --- | --- |
+| 31 ring changes in 30 s | Nothing was lost, repeated, reordered, refused or rebalanced. The longest wait of a default librdkafka producer was 0.10 s, against 1.5 s before. |
+| 182 in 60 s, with metadata refreshed every 1.5 s | The same, and no producer waited for over 0.21 s. |
+| 103, with gossip delayed by 2 s | The same, with waits of up to 1.1 s. |
+| 13 kills, pauses, stops and cuts in mid-move | No confirmed record was lost, and idempotent producers were exact. The others repeated and reordered records, and `acks=0` lost up to 13%. |
+
+## What comes next
+
+1. Profile the split's second, and rehearse a lane in the warm-up if the guess holds.
+2. Time librdkafka on 12 and 30 nodes. Try TLS, a saturating producer, many producers with one id, and an upgrade. kafka-python 2.3 has been tested only with requests like its own.
+3. A frozen process still holds its direct clients for their whole timeout. Only something outside it can close its sockets. A helper that is given a copy of each over a Unix socket could shut them down without any privilege, but Java 17 can't pass descriptors without native code.
