@@ -29,6 +29,14 @@ public final class HashRanges {
         return containsAll(range.first(), range.last());
     }
 
+    public HashRanges without(Collection<HashRange> others) {
+        List<HashRange> parts = ranges;
+        for (HashRange other : others) {
+            parts = parts.stream().flatMap(part -> part.without(other).stream()).toList();
+        }
+        return new HashRanges(parts);
+    }
+
     private boolean containsAll(long first, long last) {
         int index = HashRange.floorIndex(ranges, range -> range, first);
         return index >= 0 && last <= ranges.get(index).last();

@@ -4,6 +4,7 @@ import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.coordinator.request.Cut;
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.protocol.Handover;
 import io.cleave.core.table.Incarnation;
@@ -106,6 +107,40 @@ class ContinuationTest {
             long readBefore = logs.entriesRead(source);
             killOwner(s);
             s.runTo(ProtocolStep.SERVING);
+            assertThat(logs.entriesRead(source) - readBefore)
+                    .isLessThanOrEqualTo(logs.entriesWritten(source) - writtenBefore + 3);
+        });
+    }
+
+    @Test
+    void aFollowerKeepsItsReplayWhileItsWriterGivesARangeAwayAndTakesItBack() {
+        whileFollowed(s -> {
+            Incarnation source = partition(s).owner();
+            List<Host> writerAndFollower =
+                    s.awaitAnswer(answer -> s.cluster.moments.atNext(ProtocolStep.FOLLOWING, answer));
+            NodeHost follower = (NodeHost) writerAndFollower.get(1);
+            int other = s.cluster.nodes.stream()
+                    .filter(node -> node != follower && node.id() != source.node())
+                    .findFirst()
+                    .orElseThrow()
+                    .id();
+            s.start(new OperatorRequest.Divide(
+                    partition(s).id(), new Cut.ByTopics(2), List.of(other), terms(false), false));
+            s.awaitRest();
+            s.world.runFor(SECOND / 2);
+
+            FakeLogs logs = s.cluster.fakeLogs();
+            long writtenBefore = logs.entriesWritten(source);
+            s.world.runFor(200 * MS);
+            long readBefore = logs.entriesRead(source);
+            s.start(new OperatorRequest.Move(s.child().partition(), List.of(source.node()), terms(false), false));
+            s.awaitRest();
+            s.world.runFor(2 * SECOND);
+            killOwner(s);
+            s.runTo(ProtocolStep.SERVING);
+            s.awaitRest();
+
+            assertThat(s.table().partitions()).allMatch(each -> each.owner().node() == follower.id());
             assertThat(logs.entriesRead(source) - readBefore)
                     .isLessThanOrEqualTo(logs.entriesWritten(source) - writtenBefore + 3);
         });

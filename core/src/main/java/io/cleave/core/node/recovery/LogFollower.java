@@ -4,13 +4,9 @@ import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.ring.HashRange;
-import io.cleave.core.ring.HashRanges;
 import io.cleave.core.table.Incarnation;
-import io.cleave.core.table.Partition;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a replay of one busy node's log a moment behind its writer. If that node fails, this one inherits with only the
@@ -35,10 +31,7 @@ public final class LogFollower {
     private long nextReadNanos;
     private boolean reading;
 
-    /** What the writer owns, as of this list of partitions. */
-    private List<HashRange> owned = List.of();
-
-    private @Nullable List<Partition> ownedAsOf;
+    private FollowedRanges ranges = new FollowedRanges(Incarnation.NONE, 0);
 
     /** @param goesByTable whether the table says what to follow, so that the replay outlasts the writer's hand-overs */
     public LogFollower(OwnerState state, NodeEnvironment environment, ReplayCache replayCache, boolean goesByTable) {
@@ -57,7 +50,7 @@ public final class LogFollower {
         orderedAtNanos = environment.clock().nanos();
         if (!newOrder.writer().equals(writer())) {
             restartedAtNanos = orderedAtNanos;
-            ownedAsOf = null;
+            ranges = new FollowedRanges(newOrder.writer(), orderedAtNanos);
             nextReadNanos = orderedAtNanos;
             environment
                     .events()
@@ -93,25 +86,17 @@ public final class LogFollower {
             replayCache.discardReadAhead(writer());
         }
         nextReadNanos = nowNanos + READ_INTERVAL_NANOS;
-        reading = replayCache.keepUp(writer(), goesByTable ? followTable() : order.ranges(), () -> readEnded(nowNanos));
+        reading = replayCache.keepUp(
+                writer(), goesByTable ? followTable(nowNanos) : order.ranges(), () -> readEnded(nowNanos));
         return nextReadNanos;
     }
 
-    /** What the writer is giving away is kept for as long as its log may be needed for that. */
-    @SuppressWarnings("ReferenceEquality") // Most commits leave the list of partitions as it is.
-    private List<HashRange> followTable() {
-        List<Partition> partitions = state.table().partitions();
-        if (partitions != ownedAsOf && state.table().isLive(writer())) {
-            owned = rangesOf(partitions, partition -> partition.owner().equals(writer()));
-            List<HashRange> held = rangesOf(
-                    partitions, partition -> partition.owner().equals(writer()) || partition.isGivenBy(writer()));
-            ownedAsOf = replayCache.keepOnly(writer(), new HashRanges(held)) ? partitions : null;
+    private List<HashRange> followTable(long nowNanos) {
+        List<HashRange> needed = ranges.needed(state.table(), nowNanos);
+        if (replayCache.adjust(writer(), ranges.givenAway())) {
+            ranges.givenAway().clear();
         }
-        return ownedAsOf == null && !state.table().isLive(writer()) ? order.ranges() : owned;
-    }
-
-    private static List<HashRange> rangesOf(List<Partition> partitions, Predicate<Partition> wanted) {
-        return partitions.stream().filter(wanted).map(Partition::range).toList();
+        return needed;
     }
 
     /** It rests for as long as it read, so a log that is too fast to follow doesn't keep its bookies busy all the time. */

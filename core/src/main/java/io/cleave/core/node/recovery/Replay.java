@@ -67,6 +67,7 @@ public final class Replay {
     private long first;
     private long next;
     private boolean hasCheckpoint;
+    private boolean widens;
 
     /** Written by one thread at a time. The node's thread reads it meanwhile, to report progress. */
     private volatile long bytesApplied;
@@ -280,7 +281,7 @@ public final class Replay {
                 }
             }
             case ADOPTED_EARLIER -> remindOf(new Adoption(record.varint(), record.varint()));
-            case CONTINUE -> bases.meet(Continuation.read(record), position.entry(), topics, gaps);
+            case CONTINUE -> meet(Continuation.read(record), position.entry());
             case UNRECORDED -> recordedForNanos = record.varint();
             case TRANSFERS -> {
                 while (record.remaining() > 0) {
@@ -288,6 +289,22 @@ public final class Replay {
                 }
             }
         }
+    }
+
+    /** All that the log will have of the range follows, so a replay can begin to keep it here. */
+    private void meet(Continuation continuation, long entry) {
+        HashRange range = continuation.range();
+        if (widens && continuation.entry() == entry && !wanted.covers(range)) {
+            wanted = new HashRanges(
+                    Stream.concat(wanted.toList().stream(), Stream.of(range)).toList());
+            limit.add(range);
+        }
+        bases.meet(continuation, entry, topics, gaps);
+    }
+
+    /** From now on it also keeps the ranges that its writer continues. */
+    void widen() {
+        widens = true;
     }
 
     /** A transaction's step makes no sense without the earlier ones, so an item that may have missed some is given up. */
@@ -370,8 +387,8 @@ public final class Replay {
                 .filter(transfer -> transfer.tableEpoch() < tableEpoch
                         && transfer.ringVersion() > heldSince
                         && transfer.range().overlaps(range))
-                .flatMap(transfer -> without(transfer.range().intersection(range), rewound).stream()
-                        .map(transfer::narrowedTo))
+                .flatMap(transfer -> new HashRanges(List.of(transfer.range().intersection(range)))
+                        .without(rewound).toList().stream().map(transfer::narrowedTo))
                 .min(Comparator.comparingLong(Transfer::entriesBefore));
     }
 
@@ -396,14 +413,6 @@ public final class Replay {
     /** @param earlier a replay of that many entries, or an empty one if they are gone */
     void addTransfersOf(Replay earlier) {
         hasAllTransfers = !transfers.addAll(earlier.transfers) || earlier.transfers.size() < TransferLog.MAX_KEPT;
-    }
-
-    private static List<HashRange> without(HashRange range, List<HashRange> others) {
-        List<HashRange> parts = List.of(range);
-        for (HashRange other : others) {
-            parts = parts.stream().flatMap(part -> part.without(other).stream()).toList();
-        }
-        return parts;
     }
 
     /** Puts other topics in the range, and disregards its transfers from now on. */
@@ -434,17 +443,14 @@ public final class Replay {
     /** As {@link #takeEstate}, from a replay that may go on without the range. */
     public Estate cutOff(HashRange range, long epoch) {
         Estate estate = takeEstate(range, epoch);
-        keepOnly(new HashRanges(HashRange.ALL.without(range)));
+        drop(List.of(range));
         return estate;
     }
 
-    /** It drops the items of all other hashes, and no longer covers them. */
-    void keepOnly(HashRanges kept) {
-        List<HashRange> left = wanted.toList().stream()
-                .flatMap(range -> kept.toList().stream().filter(range::overlaps).map(range::intersection))
-                .toList();
-        wanted.toList().stream().flatMap(range -> without(range, left).stream()).forEach(topics::cutOut);
-        wanted = new HashRanges(left);
+    /** It drops the ranges' items, and no longer covers them. */
+    void drop(List<HashRange> ranges) {
+        ranges.forEach(topics::cutOut);
+        wanted = wanted.without(ranges);
         limit.recount(topics);
     }
 

@@ -6,7 +6,6 @@ import io.cleave.core.log.Logs;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.ring.HashRange;
-import io.cleave.core.ring.HashRanges;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Tenure;
 import java.time.Duration;
@@ -230,11 +229,14 @@ public final class ReplayCache {
         return environment.clock().nanos() < archive.neededUntilNanos;
     }
 
-    /** Drops all other ranges from a live log's replay, and says whether it could do so now. */
-    boolean keepOnly(Incarnation writer, HashRanges kept) {
+    /**
+     * Has a live log's replay keep what its writer takes on, and drop these ranges. Says whether it could do so now.
+     */
+    boolean adjust(Incarnation writer, List<HashRange> givenAway) {
         Archive archive = archives.get(writer);
         if (archive != null && !archive.reading && !archive.closing) {
-            archive.replay.keepOnly(kept);
+            archive.replay.widen();
+            archive.replay.drop(givenAway);
         }
         return archive == null || !archive.reading;
     }

@@ -7,16 +7,17 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Keeps a replay within its node's memory. The lease holder may have had to guess a dead node's sizes, so an heir gives
  * up the largest ranges that don't fit, and goes on only to measure them.
  */
 final class ReplayLimit {
-    private final List<HashRange> ranges;
     private final Map<HashRange, Long> givenUp = new LinkedHashMap<>();
 
-    // The node's thread uses these two while another replays.
+    // The node's thread uses these three while another replays.
+    private volatile List<HashRange> ranges;
     private volatile long roomBytes = Long.MAX_VALUE;
     private volatile long heldBytes;
 
@@ -26,6 +27,10 @@ final class ReplayLimit {
 
     List<HashRange> ranges() {
         return ranges;
+    }
+
+    void add(HashRange range) {
+        ranges = Stream.concat(ranges.stream(), Stream.of(range)).toList();
     }
 
     void setRoom(long bytes) {
