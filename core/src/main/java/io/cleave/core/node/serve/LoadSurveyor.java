@@ -1,5 +1,6 @@
 package io.cleave.core.node.serve;
 
+import io.cleave.core.item.ItemKind;
 import io.cleave.core.item.ItemMap;
 import io.cleave.core.load.Load;
 import io.cleave.core.load.LoadSample;
@@ -14,7 +15,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Measures how a range's topics and load are spread, a stretch at a time so that appends don't wait for it. */
+/**
+ * Measures how a range's topics and load are spread, a stretch at a time so that appends don't wait for it. It visits no topic:
+ * their numbers come from the map's pages, and the load from the node's sample. So a million take as many steps as a thousand.
+ */
 public final class LoadSurveyor {
     private static final int SLICES = 1024;
     private static final int BUSIEST_KEPT = 10;
@@ -31,13 +35,15 @@ public final class LoadSurveyor {
     private final double busyPerSecond;
     private final List<Control.Slice> slices = new ArrayList<>();
     private final HeaviestItems busiest = new HeaviestItems(BUSIEST_KEPT);
-    private LoadSample.@Nullable Tally nextTally;
 
     private long next;
     private long sliceFirst;
     private long sliceTopics;
     private Load sliceLoad = Load.NONE;
-    private int visitsLeft;
+    private int workLeft;
+
+    /** Unsigned, and one less than the number of hashes. */
+    private long pieceWidth;
 
     public LoadSurveyor(Address asker, Control.Survey survey, OwnerState state, Load lately, long nowNanos) {
         this.asker = asker;
@@ -52,6 +58,7 @@ public final class LoadSurveyor {
         busyPerSecond = Math.max(1, 4 * lately.total() / SLICES);
         next = survey.range().first();
         sliceFirst = next;
+        pieceWidth = Long.divideUnsigned(survey.range().last() - next, 2 * SLICES);
     }
 
     public long id() {
@@ -65,48 +72,74 @@ public final class LoadSurveyor {
     }
 
     /** Returns whether it has finished and answered. */
-    public boolean step(int visits, Network network) {
-        visitsLeft = visits;
-        nextTally = sample.firstFrom(next);
+    public boolean step(int work, Network network) {
         long last = survey.range().last();
-        long through = topics.scan(new HashRange(next, last), 0, (topic, stamp) -> visit(topic));
-        if (through < last) {
+        for (workLeft = work; workLeft > 0; ) {
+            long through = takePiece(last);
+            if (through == last) {
+                if (slices.isEmpty() || slices.get(slices.size() - 1).range().last() < last) {
+                    endSlice(last);
+                }
+                network.send(asker, new Control.Surveyed(survey.id(), slices, busiest.named(topics)));
+                return true;
+            }
             next = through + 1;
-            return false;
         }
-        if (slices.isEmpty() || slices.get(slices.size() - 1).range().last() < last) {
-            endSlice(last);
-        }
-
-        network.send(asker, new Control.Surveyed(survey.id(), slices, busiest.named(topics)));
-        return true;
+        return false;
     }
 
-    private boolean visit(RingItem item) {
-        Load load = loadAt(item.hash());
-        boolean busy = load.total() >= busyPerSecond;
-        if (busy && (sliceTopics > 0 || sliceLoad.total() > 0)) {
-            endSlice(item.hash() - 1);
+    /** Adds the next hashes to the slice, and returns the last of them. A busy item has a slice of its own. */
+    private long takePiece(long last) {
+        long through = endOfPiece(last);
+        for (LoadSample.Tally tally = sample.firstFrom(next);
+                tally != null && tally.hash() <= through;
+                tally = tally.hash() == through ? null : sample.firstFrom(tally.hash() + 1)) {
+            workLeft--;
+            Load load = tally.inWindow().times(1 / sampledSeconds);
+            boolean busy = load.total() >= busyPerSecond;
+            if (busy && tally.hash() > next) {
+                through = tally.hash() - 1;
+                break;
+            }
+            if (busy && (sliceTopics > 0 || sliceLoad.total() > 0)) {
+                endSlice(next - 1);
+            }
+            if (load.total() > 0) {
+                sliceLoad = sliceLoad.plus(load);
+                busiest.offer(new LoadSample.Share(tally.hash(), load));
+            }
+            if (busy) {
+                sliceTopics += topicsIn(new HashRange(next, next));
+                endSlice(next);
+                return next;
+            }
         }
-        sliceTopics += item instanceof Topic && !item.isDeleted() ? 1 : 0;
-        if (load.total() > 0) {
-            sliceLoad = sliceLoad.plus(load);
-            busiest.offer(new LoadSample.Share(item.hash(), load));
+        sliceTopics += topicsIn(new HashRange(next, through));
+        if (sliceTopics >= topicsPerSlice) {
+            endSlice(through);
         }
-        if (busy || sliceTopics >= topicsPerSlice) {
-            endSlice(item.hash());
-        }
-        return --visitsLeft > 0;
+        return through;
     }
 
-    /** For hashes in rising order. */
-    private Load loadAt(long hash) {
-        if (nextTally != null && nextTally.hash() < hash) {
-            nextTally = sample.firstFrom(hash);
+    /** Pieces narrow where items lie densely, and widen where they don't. */
+    private long endOfPiece(long last) {
+        while (true) {
+            workLeft--;
+            long through = Long.compareUnsigned(last - next, pieceWidth) <= 0 ? last : next + pieceWidth;
+            long items = topics.count(new HashRange(next, through));
+            if (items <= topicsPerSlice) {
+                pieceWidth = 4 * items <= topicsPerSlice ? pieceWidth << 1 | 1 : pieceWidth;
+                return through;
+            }
+            pieceWidth = (through - next) >>> 1;
         }
-        return nextTally != null && nextTally.hash() == hash
-                ? nextTally.inWindow().times(1 / sampledSeconds)
-                : Load.NONE;
+    }
+
+    private long topicsIn(HashRange piece) {
+        return topics.count(piece)
+                - topics.tombstones(piece)
+                - topics.groupCount(piece)
+                - topics.items(ItemKind.TRANSACTOR, piece).size();
     }
 
     private void endSlice(long last) {
