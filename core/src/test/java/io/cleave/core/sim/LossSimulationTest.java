@@ -1,5 +1,8 @@
 package io.cleave.core.sim;
 
+import io.cleave.core.table.Split;
+import io.cleave.core.table.Partition;
+import io.cleave.core.node.state.NodeSettings;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 
@@ -65,6 +68,18 @@ class LossSimulationTest {
                 10,
                 "mvn -pl core test -Dtest=LossSimulationTest#restoresAnd*",
                 (seed, trace) -> new Story(new World(seed, trace)).withStorms().mixProcedures());
+    }
+
+    @Test
+    void aLossOrARestoreWhileOwnersRewriteWhatTheyServeTakesNoMore() throws IOException {
+        // One partition, whose rewrite takes a few seconds.
+        ClusterShape plain = ClusterShape.plain();
+        NodeSettings slow = new NodeSettings(Duration.ofMillis(20), 16 << 10, Duration.ofSeconds(8), 1);
+        ClusterShape shape = new ClusterShape(6, 6, 2, 1, 600, Duration.ZERO, slow, plain.patience()).continuingLogs();
+        Seeds.runAll(
+                40,
+                "mvn -pl core test -Dtest=LossSimulationTest#aLossOrARestore*",
+                (seed, trace) -> new Story(new World(seed, trace), shape).strikeDuringRewrites());
     }
 
     private static final class Story {
@@ -171,6 +186,73 @@ class LossSimulationTest {
             backup.restore();
             storm();
             awaitRest();
+        }
+
+        void strikeDuringRewrites() {
+            awaitRest();
+            cluster.traffic.touchAll();
+            cluster.await("every topic is written", cluster.traffic::isDrained, Cluster.RECOVERY_BOUND);
+            for (int i = 0; i < 6; i++) {
+                topics.add(new SurvivingTopic(cluster, "surviving/" + i, SurvivingTopic.Kind.ORDINARY));
+            }
+            afterCreation = logs.durableEnds();
+            world.runFor(world.between(SECOND, 10 * SECOND));
+
+            List<Incarnation> owners = new ArrayList<>(List.of(partition().owner()));
+            do {
+                if (partition().isSettled() && world.chance(0.5)) {
+                    Split.Terms terms = new Split.Terms(0, false, Split.Terms.NO_NEIGHBOUR, "operator", "");
+                    cluster.leader().request(new OperatorRequest.Move(partition().id(), List.of(), terms, false), answer -> {});
+                } else {
+                    cluster.nemesis.strike(Nemesis.Fault.KILL, topics.get(0).owner(), 10 * SECOND);
+                }
+                cluster.await("it has a new owner", () -> !partition().owner().equals(owners.get(owners.size() - 1)), Cluster.RECOVERY_BOUND);
+                owners.add(partition().owner());
+                world.runFor(world.between(100 * MS, 1500 * MS));
+            } while (owners.size() < 4 && world.chance(0.4));
+
+            if (world.chance(0.3)) {
+                SimulatedBackup backup = new SimulatedBackup(cluster, topics);
+                world.runFor(world.between(MS, 6 * SECOND));
+                backup.restore();
+            } else {
+                loseEntriesOf(owners);
+            }
+            awaitRest();
+            topics.forEach(topic -> topic.setWriting(false));
+            topics.forEach(SurvivingTopic::awaitWhole);
+        }
+
+        /** The last owner dies with the disks, before or after it has finished. The first keeps a copy of each topic. */
+        private void loseEntriesOf(List<Incarnation> owners) {
+            NodeHost replaced = world.any(cluster.nodes.stream()
+                    .filter(node -> owners.stream().noneMatch(owner -> owner.node() == node.id()))
+                    .toList());
+            cluster.nemesis.strike(Nemesis.Fault.KILL, replaced, 100 * MS);
+            long joinedBefore = joinedAt(replaced);
+            cluster.await("it is back", () -> joinedAt(replaced) > joinedBefore, Cluster.RECOVERY_BOUND);
+            if (world.chance(0.3)) {
+                cluster.await("it is settled", () -> partition().isSettled(), Cluster.RECOVERY_BOUND);
+            }
+
+            Table before = cluster.store.table();
+            cluster.nemesis.strike(Nemesis.Fault.KILL, topics.get(0).owner(), SECOND);
+            for (Incarnation owner : owners) {
+                long end = Objects.requireNonNull(logs.durableEnds().get(owner.logId()));
+                if (world.chance(0.5) && owner.equals(owners.get(0))) {
+                    loseSome(owner.logId(), Objects.requireNonNull(afterCreation.get(owner.logId())), end);
+                } else if (world.chance(0.6) && !owner.equals(owners.get(0))) {
+                    loseSome(owner.logId(), 0, end);
+                }
+            }
+            while (Losses.firstSettingsVersion(cluster.store.table()) == Losses.firstSettingsVersion(before)) {
+                cluster.leader().request(new OperatorRequest.AcceptLoss(replaced.id(), "operator"), answer -> {});
+                world.runFor(100 * MS);
+            }
+        }
+
+        private Partition partition() {
+            return cluster.store.table().partitions().get(0);
         }
 
         void loseAnHeirsLog() {

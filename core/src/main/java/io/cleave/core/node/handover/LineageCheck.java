@@ -1,5 +1,7 @@
 package io.cleave.core.node.handover;
 
+import io.cleave.core.log.RecordPosition;
+import org.jspecify.annotations.Nullable;
 import io.cleave.core.node.recovery.Replay;
 import io.cleave.core.node.recovery.ReplayCache;
 import io.cleave.core.node.state.Continuation;
@@ -29,8 +31,12 @@ record LineageCheck(Partition partition, Table table, ReplayCache replayCache) {
         UNKNOWN
     }
 
-    /** A log that continues the one before it. */
-    record Link(Tenure tenure, Replay replay, Continuation continuation) {}
+    /**
+     * A log that continues the one before it.
+     *
+     * @param lostAt if that one is lost, a place in it
+     */
+    record Link(Tenure tenure, Replay replay, Continuation continuation, @Nullable RecordPosition lostAt) {}
 
     /**
      * The logs that make up the range's newest state.
@@ -54,11 +60,15 @@ record LineageCheck(Partition partition, Table table, ReplayCache replayCache) {
                 return Optional.empty();
             } else if (verdict == Verdict.HOLDS) {
                 return Optional.of(new Descent(tenure, links));
+            }
+            Replay replay = Objects.requireNonNull(replayCache.replayOf(tenure.holder(), partition.range()));
+            if (verdict == Verdict.LACKS && tenure.epoch() == newestEpoch) {
+                Link next = links.get(0);
+                links.set(0, new Link(next.tenure(), next.replay(), next.continuation(), replay.lostAt()));
             } else if (verdict == Verdict.CONTINUES) {
-                Replay replay = Objects.requireNonNull(replayCache.replayOf(tenure.holder(), partition.range()));
                 Continuation continuation =
                         replay.continuationOf(partition.id(), tenure.epoch()).orElseThrow();
-                links.add(0, new Link(tenure, replay, continuation));
+                links.add(0, new Link(tenure, replay, continuation, null));
                 newestEpoch = continuation.sourceEpoch();
             }
         }

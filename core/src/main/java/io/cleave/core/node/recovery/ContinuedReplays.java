@@ -120,10 +120,7 @@ public final class ContinuedReplays {
         pass.isReading = true;
         new LogScan(environment.logs(), pass.logId, environment.background())
                 .forwards(pass.next, pass.end, (entry, bytes) -> {
-                    bytes.ifPresentOrElse(
-                            left -> Bugs.guarded(() -> replay.apply(entry, left))
-                                    .run(),
-                            () -> replay.passOver(entry, new ItemMap()));
+                    Bugs.guarded(() -> replay.applyOrPassOver(entry, bytes, new ItemMap())).run();
                     pass.next = entry + 1;
                     return true;
                 })

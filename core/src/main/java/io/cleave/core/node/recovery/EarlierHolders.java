@@ -1,5 +1,8 @@
 package io.cleave.core.node.recovery;
 
+import io.cleave.core.ring.HashRanges;
+import io.cleave.core.node.state.Continuation;
+import java.util.Comparator;
 import io.cleave.core.Futures;
 import io.cleave.core.item.ItemMap;
 import io.cleave.core.log.Logs;
@@ -20,10 +23,13 @@ import java.util.function.Supplier;
  * those holders once an adoption is settled, so every log is asked which ranges it has had.
  *
  * <p>An item counts only if no log shows a later adoption of its hash. Otherwise a topic that was deleted since would come back.
+ * The changes of holders that never finished rewriting what they served are then applied, in the order of their tenures.
  */
 final class EarlierHolders {
     /** @param last a replay of the whole log, which knows all its transfers */
     private record Holder(Replay last, long end) {}
+
+    private record Unfinished(Holder holder, Continuation continuation) {}
 
     private final Logs logs;
     private final Replayer replayer;
@@ -43,7 +49,44 @@ final class EarlierHolders {
         return logs.durableEnds()
                 .thenCompose(ends -> inTurn(ends.entrySet(), log -> learnTransfers(log.getKey(), log.getValue())))
                 .thenCompose(learned -> inTurn(holders, this::collect))
-                .thenApply(collected -> found);
+                .thenCompose(collected -> inTurn(unfinished(), this::apply))
+                .thenApply(applied -> found);
+    }
+
+    private List<Unfinished> unfinished() {
+        return holders.stream()
+                .filter(holder -> holder.last().logId() != damaged.logId())
+                .flatMap(holder -> holder.last().openContinuations().stream().map(each -> new Unfinished(holder, each)))
+                .sorted(Comparator.comparingLong(each -> each.continuation().epoch()))
+                .toList();
+    }
+
+    private CompletableFuture<?> apply(Unfinished unfinished) {
+        Continuation continuation = unfinished.continuation();
+        List<HashRange> ranges = new HashRanges(within(continuation.range(), damaged.limit.ranges()))
+                .without(adoptions.stream()
+                        .filter(adoption -> adoption.ringVersion() > continuation.epoch())
+                        .map(Transfer::range)
+                        .toList())
+                .toList();
+        if (ranges.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        ItemMap base = new ItemMap();
+        ranges.forEach(range -> base.paste(range, found.cutOut(range)));
+        Replay replay = new Replay(unfinished.holder().last().logId(), ranges);
+        replay.bases().give(continuation, Estate.doubted(base, damaged.lostAt()));
+        return new LogScan(logs, replay.logId(), replayer.background())
+                .forwards(continuation.entry(), unfinished.holder().end(), (entry, bytes) -> {
+                    damaged.countStep();
+                    replay.applyOrPassOver(entry, bytes, new ItemMap());
+                    return true;
+                })
+                .thenRun(() -> ranges.forEach(range -> found.paste(range, replay.takeTopics(range))));
+    }
+
+    private static List<HashRange> within(HashRange outer, List<HashRange> ranges) {
+        return ranges.stream().filter(outer::overlaps).map(outer::intersection).toList();
     }
 
     private CompletableFuture<?> learnTransfers(long logId, long end) {
@@ -64,6 +107,9 @@ final class EarlierHolders {
 
     private CompletableFuture<?> collect(Holder holder) {
         List<HashRange> wanted = damaged.limit.ranges();
+        List<HashRange> whole = new HashRanges(wanted)
+                .without(holder.last().openContinuations().stream().map(Continuation::range).toList())
+                .toList();
         List<Transfer> givenAway = holder.last()
                 .transfers()
                 .filter(transfer -> transfer.adoption() == null)
@@ -73,12 +119,9 @@ final class EarlierHolders {
                         gift -> collect(
                                 holder,
                                 gift.entriesBefore(),
-                                wanted.stream()
-                                        .filter(gift.range()::overlaps)
-                                        .map(gift.range()::intersection)
-                                        .toList()))
+within(gift.range(), wanted)))
                 .thenCompose(done ->
-                        collect(holder, holder.end(), holder.last().logId() == damaged.logId() ? List.of() : wanted));
+                        collect(holder, holder.end(), holder.last().logId() == damaged.logId() ? List.of() : whole));
     }
 
     private CompletableFuture<Void> collect(Holder holder, long entries, List<HashRange> ranges) {
@@ -99,8 +142,10 @@ final class EarlierHolders {
     }
 
     private List<Transfer> adoptionsOf(Replay replay, long beforeEntry) {
+        List<Long> unfinished = replay.openContinuations().stream().map(Continuation::epoch).toList();
         return replay.transfers()
                 .filter(transfer -> transfer.adoption() != null
+                        && !unfinished.contains(transfer.ringVersion())
                         && transfer.entriesBefore() < beforeEntry
                         && damaged.limit.ranges().stream().anyMatch(transfer.range()::overlaps))
                 .toList();

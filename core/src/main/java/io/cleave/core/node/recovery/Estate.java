@@ -13,4 +13,15 @@ import io.cleave.core.log.RecordPosition;
  * @param isDamaged whether entries that it rests on are known to be lost
  */
 public record Estate(
-        ItemMap items, long epoch, long lastStamp, long recordedForNanos, RecordPosition lostAt, boolean isDamaged) {}
+        ItemMap items, long epoch, long lastStamp, long recordedForNanos, RecordPosition lostAt, boolean isDamaged) {
+
+    /** Items that lack the changes which lay there, if there were any. */
+    static Estate doubted(ItemMap items, RecordPosition lostAt) {
+        return new Estate(items, 0, 0, 0, lostAt, true);
+    }
+
+    /** For items whose next tenure's log is lost. */
+    public Estate lacking(RecordPosition lost) {
+        return new Estate(items, epoch, lastStamp, recordedForNanos, lost, true);
+    }
+}

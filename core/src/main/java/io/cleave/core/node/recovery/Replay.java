@@ -149,7 +149,7 @@ public final class Replay {
      *
      * @param earlier the items that it may have adopted
      */
-    void passOver(long entry, ItemMap earlier) {
+    private void passOver(long entry, ItemMap earlier) {
         bases.passOver(new RecordPosition(logId, entry, EntryHeader.BYTES), topics, gaps);
         if (gaps.isEmpty()) {
             withEarlier(earlier);
@@ -430,14 +430,7 @@ public final class Replay {
 
     /** Takes the range out, as the writer's tenure of that epoch left it. */
     public Estate takeEstate(HashRange range, long epoch) {
-        RecordPosition lostAt = gaps.lostAt(logId);
-        return new Estate(
-                takeTopics(range),
-                epoch,
-                lastStamp,
-                recordedForNanos(),
-                lostAt != null ? lostAt : new RecordPosition(logId, next, EntryHeader.BYTES),
-                lostAt != null);
+        return new Estate(takeTopics(range), epoch, lastStamp, recordedForNanos(), lostAt(), gaps.lostAt(logId) != null);
     }
 
     /** As {@link #takeEstate}, from a replay that may go on without the range. */
@@ -455,7 +448,21 @@ public final class Replay {
     }
 
     boolean hasOpenContinuation() {
-        return bases.met().anyMatch(each -> !hasAdopted(each.partition(), each.epoch()));
+        return !openContinuations().isEmpty();
+    }
+
+    /** Those whose rewrite didn't end, or has lost entries. */
+    List<Continuation> openContinuations() {
+        return bases.met().filter(each -> !hasAdopted(each.partition(), each.epoch())).toList();
+    }
+
+    /** Where any changes lay that it lacks: an entry that is lost, or else the one after the last. */
+    public RecordPosition lostAt() {
+        return Objects.requireNonNullElse(gaps.lostAt(logId), new RecordPosition(logId, next, EntryHeader.BYTES));
+    }
+
+    void applyOrPassOver(long entry, Optional<byte[]> bytes, ItemMap earlier) {
+        bytes.ifPresentOrElse(left -> apply(entry, left), () -> passOver(entry, earlier));
     }
 
     ReplayBases bases() {

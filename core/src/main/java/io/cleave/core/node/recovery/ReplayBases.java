@@ -30,7 +30,7 @@ final class ReplayBases {
     }
 
     void giveSalvaged(ItemMap earlier, RecordPosition lostAt) {
-        salvaged = new Estate(earlier, 0, 0, 0, lostAt, true);
+        salvaged = Estate.doubted(earlier, lostAt);
     }
 
     Optional<Continuation> find(long partition, long epoch) {
@@ -51,7 +51,7 @@ final class ReplayBases {
         Estate base = given.remove(continuation);
         if (base != null) {
             paste(continuation, base, held, gaps);
-        } else if (salvaged != null && gaps.isEmpty()) {
+        } else if (salvaged != null) {
             ItemMap earlier = salvaged.items().cutOut(continuation.range());
             gaps.doubt(earlier, salvaged.lostAt());
             held.paste(continuation.range(), earlier);

@@ -75,7 +75,7 @@ final class Salvage {
         replay.clear();
         replay.bases().giveSalvaged(earlier, new RecordPosition(replay.logId(), lostAt, EntryHeader.BYTES));
         return scan.forwards(Math.min(start, end - 1), end, (entry, bytes) -> {
-                    bytes.ifPresentOrElse(left -> replay.apply(entry, left), () -> replay.passOver(entry, earlier));
+                    replay.applyOrPassOver(entry, bytes, earlier);
                     return true;
                 })
                 .thenApply(applied -> replay);
