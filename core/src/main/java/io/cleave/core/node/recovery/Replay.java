@@ -149,7 +149,7 @@ public final class Replay {
      *
      * @param earlier the items that it may have adopted
      */
-    private void passOver(long entry, ItemMap earlier) {
+    void passOver(long entry, ItemMap earlier) {
         bases.passOver(new RecordPosition(logId, entry, EntryHeader.BYTES), topics, gaps);
         if (gaps.isEmpty()) {
             withEarlier(earlier);
