@@ -99,11 +99,12 @@ public final class LogFollower {
         return needed;
     }
 
-    /** It rests for as long as it read, so a log that is too fast to follow doesn't keep its bookies busy all the time. */
+    /** It rests for as long as it read, so a log that is too fast to follow doesn't keep its bookies busy all the time.
+     * A standing follower doesn't, since a large log's replay is worth most just when the log is fastest. */
     private void readEnded(long beganAtNanos) {
         long now = environment.clock().nanos();
         reading = false;
-        nextReadNanos = Math.max(nextReadNanos, now + (now - beganAtNanos));
+        nextReadNanos = goesByTable ? nextReadNanos : Math.max(nextReadNanos, now + (now - beganAtNanos));
     }
 
     private boolean isWriterBuried() {
