@@ -15,6 +15,9 @@ import java.util.List;
 public final class LogFollower {
     private static final long READ_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
 
+    /** A replay that nobody asks for is dropped after a few seconds. */
+    private static final long LONGEST_REST_NANOS = Duration.ofSeconds(1).toNanos();
+
     /** It outlasts a change of lease holder, which is when a follower saves the most. */
     private static final long ORDER_LIFE_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -104,7 +107,8 @@ public final class LogFollower {
     private void readEnded(long beganAtNanos) {
         long now = environment.clock().nanos();
         reading = false;
-        nextReadNanos = goesByTable ? nextReadNanos : Math.max(nextReadNanos, now + (now - beganAtNanos));
+        long restNanos = goesByTable ? 0 : Math.min(now - beganAtNanos, LONGEST_REST_NANOS);
+        nextReadNanos = Math.max(nextReadNanos, now + restNanos);
     }
 
     private boolean isWriterBuried() {

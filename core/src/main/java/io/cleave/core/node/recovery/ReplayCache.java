@@ -302,10 +302,7 @@ public final class ReplayCache {
         // What couldn't be read may be gone for good, and then only a later checkpoint helps.
         boolean hasFailed = archive.pursuit.hasFailed();
         archive.wasReadAhead = true;
-        long beganAtNanos = environment.clock().nanos();
-        long bytesBefore = sofar.bytes();
-        long nextBefore = sofar.next();
-        archive.pursuit.began(beganAtNanos);
+        archive.pursuit.began(environment.clock().nanos());
         allotRoom(writer, archive);
         CompletableFuture<Long> durable = entries > 0
                 ? CompletableFuture.completedFuture(entries)
@@ -315,11 +312,9 @@ public final class ReplayCache {
                 durable.thenCompose(end -> (hasFailed ? replayer.advance(sofar, end) : replayer.keepUp(sofar, end))
                         .thenApply(replay -> end)),
                 (end, failure) -> {
-                    long now = environment.clock().nanos();
-                    archive.pursuit.ended(end != null && end > 0, now);
-                    if (now - beganAtNanos > 300_000_000L) {
-                        environment.events().accept("SLOW " + (now - beganAtNanos) / 1_000_000 + "ms " + (sofar.bytes() - bytesBefore) / 1000 + "kB " + (sofar.next() - nextBefore) + "e t" + sofar.topicCount() / 1000 + (failure == null ? "" : " " + Futures.messageOf(failure)));
-                    }
+                    // A follower doesn't ask while it reads, and a large log takes longer than an unwanted replay is kept.
+                    archive.wantedAtNanos = environment.clock().nanos();
+                    archive.pursuit.ended(end != null && end > 0, environment.clock().nanos());
                     whenRead.run();
                 });
     }

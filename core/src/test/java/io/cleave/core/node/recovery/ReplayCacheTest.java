@@ -83,6 +83,22 @@ class ReplayCacheTest implements Clock, Logs, WholeEntries {
         assertThat(unanswered).hasSize(entries.size() - 1);
     }
 
+    @Test
+    void aFollowersReplayIsKeptAfterAReadThatTookLong() {
+        disksAreSlow = true;
+        readsLeft = 1;
+        cache.keepUp(WRITER, List.of(HashRange.ALL), () -> {});
+        now = now.plusSeconds(10);
+        for (int entry = 0; entry < entries.size(); entry++) {
+            unanswered.get(entry).complete(entries.get(entry));
+        }
+        long replayed = cache.bytesReplayed(WRITER);
+
+        cache.release(false);
+
+        assertThat(cache.bytesReplayed(WRITER)).isPositive().isEqualTo(replayed);
+    }
+
     @Override
     public CompletableFuture<byte[]> readEntry(long logId, long entry) {
         if (disksAreSlow && readsLeft == 0) {
