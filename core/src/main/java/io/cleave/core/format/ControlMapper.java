@@ -40,8 +40,10 @@ final class ControlMapper {
         } else if (control instanceof Control.RetentionPledge pledge) {
             proto.setRetentionPledge(RoundsMapper.toProto(pledge));
         } else if (control instanceof Control.CarrierNews news) {
-            proto.setCarrierNews(
-                    ControlProto.CarrierNews.newBuilder().setName(news.name()).setPartitions(news.partitions()));
+            proto.setCarrierNews(ControlProto.CarrierNews.newBuilder()
+                    .setName(news.name())
+                    .setPartitions(news.partitions())
+                    .setRetentionMs(news.retentionMs()));
         } else if (control instanceof Control.InZone placed) {
             proto.setInZone(ControlProto.InZone.newBuilder()
                     .setFrom(TableMapper.toProto(placed.from()))
@@ -87,7 +89,9 @@ final class ControlMapper {
             case LEAVING -> fromProto(proto.getLeaving());
             case CARRIER_NEWS ->
                 new Control.CarrierNews(
-                        proto.getCarrierNews().getName(), proto.getCarrierNews().getPartitions());
+                        proto.getCarrierNews().getName(),
+                        proto.getCarrierNews().getPartitions(),
+                        proto.getCarrierNews().getRetentionMs());
             case IN_ZONE ->
                 new Control.InZone(
                         TableMapper.fromProto(proto.getInZone().getFrom()),
@@ -163,6 +167,7 @@ final class ControlMapper {
                 .setFollowing(TableMapper.toProto(heartbeat.following()))
                 .setLogStalledMs(heartbeat.logStalledMs())
                 .setMachineBusyPercent(heartbeat.machineBusyPercent())
+                .setTimings(TimingsMapper.toProto(heartbeat.timings()))
                 .setTopicCapacityBytes(heartbeat.memory().capacityBytes())
                 .addAllLoads(map(heartbeat.loads(), LoadMapper::toProto))
                 .setHeaviest(LoadMapper.toProto(heartbeat.heaviest()))
@@ -187,7 +192,8 @@ final class ControlMapper {
                 new TopicMemory(proto.getTopicCapacityBytes()),
                 fromProto(proto.getStorage()),
                 proto.hasFollowing() ? TableMapper.fromProto(proto.getFollowing()) : Incarnation.NONE,
-                proto.getMachineBusyPercent());
+                proto.getMachineBusyPercent(),
+                TimingsMapper.fromProto(proto.getTimings()));
     }
 
     private static ControlProto.Storage toProto(Control.Storage storage) {
@@ -276,11 +282,12 @@ final class ControlMapper {
     private static ControlProto.Leaving toProto(Control.Leaving leaving) {
         return ControlProto.Leaving.newBuilder()
                 .setFrom(TableMapper.toProto(leaving.from()))
+                .setHasClients(leaving.hasClients())
                 .build();
     }
 
     private static Control.Leaving fromProto(ControlProto.Leaving proto) {
-        return new Control.Leaving(TableMapper.fromProto(proto.getFrom()));
+        return new Control.Leaving(TableMapper.fromProto(proto.getFrom()), proto.getHasClients());
     }
 
     private static ControlProto.Join toProto(Control.Join join) {
@@ -314,12 +321,17 @@ final class ControlMapper {
                 .setVersion(lookAt.version())
                 .setNodeTimeoutMs(lookAt.nodeTimeoutMs())
                 .setMeanAppends(lookAt.meanAppends())
+                .addAllSlowNodes(lookAt.slowNodes())
                 .build();
     }
 
     private static Control.LookAt fromProto(ControlProto.LookAt proto) {
         return new Control.LookAt(
-                proto.getFence(), proto.getVersion(), proto.getNodeTimeoutMs(), proto.getMeanAppends());
+                proto.getFence(),
+                proto.getVersion(),
+                proto.getNodeTimeoutMs(),
+                proto.getMeanAppends(),
+                List.copyOf(proto.getSlowNodesList()));
     }
 
     private static ControlProto.Suspected toProto(Control.Suspected suspected) {

@@ -12,6 +12,7 @@ import io.cleave.core.protocol.Fed;
 import io.cleave.core.protocol.Gossip;
 import io.cleave.core.protocol.Handover;
 import io.cleave.core.protocol.Message;
+import io.cleave.core.protocol.Passed;
 import io.cleave.core.protocol.Quotas;
 import io.cleave.core.protocol.Records;
 import io.cleave.core.protocol.Relayed;
@@ -37,6 +38,8 @@ final class MessageMapper {
             proto.setRecords(toProto(records));
         } else if (message instanceof Relayed relayed) {
             proto.setRelayed(RelayMapper.toProto(relayed));
+        } else if (message instanceof Passed passed) {
+            proto.setPassed(PassedMapper.toProto(passed));
         } else if (message instanceof Fed fed) {
             proto.setFed(FedMapper.toProto(fed));
         } else if (message instanceof Carried carried) {
@@ -59,6 +62,7 @@ final class MessageMapper {
             case DIRECTORY -> DirectoryMapper.fromProto(proto.getDirectory());
             case RECORDS -> fromProto(proto.getRecords());
             case RELAYED -> RelayMapper.fromProto(proto.getRelayed());
+            case PASSED -> PassedMapper.fromProto(proto.getPassed());
             case FED -> FedMapper.fromProto(proto.getFed());
             case CARRIED -> CarriedMapper.fromProto(proto.getCarried());
             case TRANSACTED -> TransactedMapper.fromProto(proto.getTransacted());

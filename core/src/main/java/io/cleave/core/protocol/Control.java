@@ -7,6 +7,7 @@ import io.cleave.core.load.NamedLoad;
 import io.cleave.core.log.DiskUsage;
 import io.cleave.core.log.ExpiryWish;
 import io.cleave.core.metrics.PartitionLatency;
+import io.cleave.core.metrics.Timings;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.NodeInfo;
@@ -55,7 +56,8 @@ public sealed interface Control extends Message {
             TopicMemory memory,
             Storage storage,
             Incarnation following,
-            int machineBusyPercent)
+            int machineBusyPercent,
+            Timings timings)
             implements Control {}
 
     /**
@@ -124,8 +126,10 @@ public sealed interface Control extends Message {
      *
      * @param nodeTimeoutMs how long the sender lets a node be silent, which sets the pace of heartbeats
      * @param meanAppends what the live nodes take in a second, on average; 0 if that is unknown
+     * @param slowNodes those that cause waits at present, in order, which shouldn't be chosen for anything
      */
-    record LookAt(long fence, long version, long nodeTimeoutMs, long meanAppends) implements Control {
+    record LookAt(long fence, long version, long nodeTimeoutMs, long meanAppends, List<Integer> slowNodes)
+            implements Control {
         private static final int HEARTBEATS_PER_TIMEOUT = 5;
         private static final long FASTEST_HEARTBEAT_MS = 40;
         private static final long SLOWEST_HEARTBEAT_MS = 1000;
@@ -151,14 +155,22 @@ public sealed interface Control extends Message {
         public static final Follow NOBODY = new Follow(Incarnation.NONE, List.of());
     }
 
-    /** Sent with each heartbeat by a node that is being stopped, and wants its partitions handed over first. */
-    record Leaving(Incarnation from) implements Control {}
+    /**
+     * Sent with each heartbeat by a node that is being stopped, and wants its partitions handed over first.
+     *
+     * @param hasClients whether it still passes appends on, and so is not to be evicted yet
+     */
+    record Leaving(Incarnation from, boolean hasClients) implements Control {
+        public Leaving(Incarnation from) {
+            this(from, false);
+        }
+    }
 
     /** Sent with each heartbeat by a node that joined before the table could hold its zone, once it can. */
     record InZone(Incarnation from, String zone) implements Control {}
 
     /** From format level 5 on, the owner of that name's hash repeats it until the table's notes agree. */
-    record CarrierNews(String name, int partitions) implements Control {}
+    record CarrierNews(String name, int partitions, long retentionMs) implements Control {}
 
     /**
      * Asks a node to move old copies from its disk to another's. It is repeated for as long as that is wanted, and needs no

@@ -15,6 +15,7 @@ import io.cleave.core.load.Load;
 import io.cleave.core.load.NamedLoad;
 import io.cleave.core.log.BackupMark;
 import io.cleave.core.log.LogEnds;
+import io.cleave.core.metrics.Timings;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Control.Adoption;
 import io.cleave.core.protocol.Control.CopyProgress;
@@ -90,6 +91,8 @@ final class ScriptedCluster implements Clock {
         long toldTimeoutMs;
         int warnings;
         int machineBusyPercent;
+        Timings timings = Timings.UNKNOWN;
+        List<Integer> toldSlow = List.of();
         List<HashRange> warnedOf = List.of();
         Incarnation following = Incarnation.NONE;
         TopicMemory memory = ROOMY;
@@ -416,7 +419,8 @@ final class ScriptedCluster implements Clock {
                 node.memory,
                 node.storage,
                 node.following,
-                node.machineBusyPercent);
+                node.machineBusyPercent,
+                node.timings);
     }
 
     /** Once caught up, a destination keeps pulling what changes, for as long as it can reach the source. */
@@ -430,6 +434,7 @@ final class ScriptedCluster implements Clock {
             return;
         }
         if (message instanceof LookAt lookAt) {
+            nodes.get(to.port()).toldSlow = lookAt.slowNodes();
             nodes.get(to.port()).toldVersion = lookAt.version();
             nodes.get(to.port()).toldTimeoutMs = lookAt.nodeTimeoutMs();
         } else if (message instanceof Control.Suspected warning) {

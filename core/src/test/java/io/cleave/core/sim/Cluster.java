@@ -60,6 +60,7 @@ public final class Cluster {
         this.world = world;
         this.shape = Boolean.getBoolean("sim.continuing") ? shape.continuingLogs() : shape;
         wire = new SimulatedNetwork(world);
+        wire.mostBytesToLogs = shape.mostBytesUnderWay();
         store = new FakeStore(world, wire);
         stores = new Stores(this);
         meanings = new TableMeanings(world);

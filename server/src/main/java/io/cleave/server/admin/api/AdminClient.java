@@ -3,11 +3,13 @@ package io.cleave.server.admin.api;
 import io.cleave.common.Credentials;
 import io.cleave.common.HostNames;
 import io.cleave.core.coordinator.request.Basis;
+import io.cleave.core.metrics.ClusterWaits;
 import io.cleave.core.metrics.LatencyHistory;
 import io.cleave.core.metrics.SplitLatency;
 import io.cleave.core.ring.Address;
 import io.cleave.server.log.retention.CopyReport;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -100,6 +102,18 @@ public final class AdminClient {
         return List.of(get("/v1/latency?after_ms=" + wallMillis, LatencyHistory.Sample[].class));
     }
 
+    /** Nothing is known while the lease holder is of a version that doesn't measure them. */
+    public ClusterWaits waits() {
+        try {
+            return get("/v1/waits", ClusterWaits.class);
+        } catch (AdminException e) {
+            if (e.status() == HttpURLConnection.HTTP_NOT_FOUND) {
+                return ClusterWaits.UNKNOWN;
+            }
+            throw e;
+        }
+    }
+
     public LatencyHistory.Recent recentLatency(int busiestPartitions) {
         return get("/v1/latency/recent?busiest=" + busiestPartitions, LatencyHistory.Recent.class);
     }
@@ -181,8 +195,8 @@ public final class AdminClient {
     }
 
     /** Returns the other families. */
-    public List<FamilyView> removeFamily(String prefix) {
-        return List.of(post("/v1/families/remove", new FamilyRemoval(prefix), FamilyView[].class));
+    public List<FamilyView> removeFamily(String prefix, boolean confirm) {
+        return List.of(post("/v1/families/remove", new FamilyRemoval(prefix, confirm), FamilyView[].class));
     }
 
     /** The valid ones, by name. */
