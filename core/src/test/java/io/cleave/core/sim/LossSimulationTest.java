@@ -1,17 +1,17 @@
 package io.cleave.core.sim;
 
-import io.cleave.core.table.Split;
-import io.cleave.core.table.Partition;
-import io.cleave.core.node.state.NodeSettings;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.lifecycle.Losses;
+import io.cleave.core.node.state.NodeSettings;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Partition;
 import io.cleave.core.table.Retention;
+import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Outcome;
@@ -218,11 +218,15 @@ class LossSimulationTest {
             do {
                 if (partition().isSettled() && world.chance(0.5)) {
                     Split.Terms terms = new Split.Terms(0, false, Split.Terms.NO_NEIGHBOUR, "operator", "");
-                    cluster.leader().request(new OperatorRequest.Move(partition().id(), List.of(), terms, false), answer -> {});
+                    cluster.leader()
+                            .request(new OperatorRequest.Move(partition().id(), List.of(), terms, false), answer -> {});
                 } else {
                     cluster.nemesis.strike(Nemesis.Fault.KILL, topics.get(0).owner(), 10 * SECOND);
                 }
-                cluster.await("it has a new owner", () -> !partition().owner().equals(owners.get(owners.size() - 1)), Cluster.RECOVERY_BOUND);
+                cluster.await(
+                        "it has a new owner",
+                        () -> !partition().owner().equals(owners.get(owners.size() - 1)),
+                        Cluster.RECOVERY_BOUND);
                 owners.add(partition().owner());
                 world.runFor(world.between(100 * MS, 1500 * MS));
             } while (owners.size() < 4 && world.chance(0.4));

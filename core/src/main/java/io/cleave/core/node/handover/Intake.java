@@ -224,7 +224,11 @@ final class Intake {
                     .events()
                     .accept("continues partition " + partition + " with the log of "
                             + link.tenure().holder());
-            applying = shared.continued().apply(link.replay(), link.continuation(), link.lostAt() == null ? estate : estate.lacking(link.lostAt()));
+            applying = shared.continued()
+                    .apply(
+                            link.replay(),
+                            link.continuation(),
+                            link.lostAt() == null ? estate : estate.lacking(link.lostAt()));
             estate = null;
         }
         return applying == null;

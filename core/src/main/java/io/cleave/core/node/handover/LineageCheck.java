@@ -1,7 +1,6 @@
 package io.cleave.core.node.handover;
 
 import io.cleave.core.log.RecordPosition;
-import org.jspecify.annotations.Nullable;
 import io.cleave.core.node.recovery.Replay;
 import io.cleave.core.node.recovery.ReplayCache;
 import io.cleave.core.node.state.Continuation;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells which closed logs in a partition's lineage hold its range.
@@ -36,7 +36,11 @@ record LineageCheck(Partition partition, Table table, ReplayCache replayCache) {
      *
      * @param lostAt if that one is lost, a place in it
      */
-    record Link(Tenure tenure, Replay replay, Continuation continuation, @Nullable RecordPosition lostAt) {}
+    record Link(
+            Tenure tenure,
+            Replay replay,
+            Continuation continuation,
+            @Nullable RecordPosition lostAt) {}
 
     /**
      * The logs that make up the range's newest state.

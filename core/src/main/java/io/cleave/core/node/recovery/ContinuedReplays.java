@@ -120,7 +120,8 @@ public final class ContinuedReplays {
         pass.isReading = true;
         new LogScan(environment.logs(), pass.logId, environment.background())
                 .forwards(pass.next, pass.end, (entry, bytes) -> {
-                    Bugs.guarded(() -> replay.applyOrPassOver(entry, bytes, new ItemMap())).run();
+                    Bugs.guarded(() -> replay.applyOrPassOver(entry, bytes, new ItemMap()))
+                            .run();
                     pass.next = entry + 1;
                     return true;
                 })

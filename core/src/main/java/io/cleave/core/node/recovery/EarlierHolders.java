@@ -1,17 +1,17 @@
 package io.cleave.core.node.recovery;
 
-import io.cleave.core.ring.HashRanges;
-import io.cleave.core.node.state.Continuation;
-import java.util.Comparator;
 import io.cleave.core.Futures;
 import io.cleave.core.item.ItemMap;
 import io.cleave.core.log.Logs;
 import io.cleave.core.log.LostEntryException;
+import io.cleave.core.node.state.Continuation;
 import io.cleave.core.node.state.Transfer;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.ring.HashRanges;
 import io.cleave.core.table.PackTiers;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
@@ -113,18 +113,15 @@ final class EarlierHolders {
     private CompletableFuture<?> collect(Holder holder) {
         List<HashRange> wanted = damaged.limit.ranges();
         List<HashRange> whole = new HashRanges(wanted)
-                .without(holder.last().openContinuations().stream().map(Continuation::range).toList())
+                .without(holder.last().openContinuations().stream()
+                        .map(Continuation::range)
+                        .toList())
                 .toList();
         List<Transfer> givenAway = holder.last()
                 .transfers()
                 .filter(transfer -> transfer.adoption() == null)
                 .toList();
-        return inTurn(
-                        givenAway,
-                        gift -> collect(
-                                holder,
-                                gift.entriesBefore(),
-within(gift.range(), wanted)))
+        return inTurn(givenAway, gift -> collect(holder, gift.entriesBefore(), within(gift.range(), wanted)))
                 .thenCompose(done ->
                         collect(holder, holder.end(), holder.last().logId() == damaged.logId() ? List.of() : whole));
     }
@@ -147,7 +144,8 @@ within(gift.range(), wanted)))
     }
 
     private List<Transfer> adoptionsOf(Replay replay, long beforeEntry) {
-        List<Long> unfinished = replay.openContinuations().stream().map(Continuation::epoch).toList();
+        List<Long> unfinished =
+                replay.openContinuations().stream().map(Continuation::epoch).toList();
         return replay.transfers()
                 .filter(transfer -> transfer.adoption() != null
                         && !unfinished.contains(transfer.ringVersion())

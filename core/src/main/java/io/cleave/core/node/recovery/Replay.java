@@ -430,7 +430,8 @@ public final class Replay {
 
     /** Takes the range out, as the writer's tenure of that epoch left it. */
     public Estate takeEstate(HashRange range, long epoch) {
-        return new Estate(takeTopics(range), epoch, lastStamp, recordedForNanos(), lostAt(), gaps.lostAt(logId) != null);
+        return new Estate(
+                takeTopics(range), epoch, lastStamp, recordedForNanos(), lostAt(), gaps.lostAt(logId) != null);
     }
 
     /** As {@link #takeEstate}, from a replay that may go on without the range. */
@@ -453,7 +454,9 @@ public final class Replay {
 
     /** Those whose rewrite didn't end, or has lost entries. */
     List<Continuation> openContinuations() {
-        return bases.met().filter(each -> !hasAdopted(each.partition(), each.epoch())).toList();
+        return bases.met()
+                .filter(each -> !hasAdopted(each.partition(), each.epoch()))
+                .toList();
     }
 
     /** Where any changes lay that it lacks: an entry that is lost, or else the one after the last. */

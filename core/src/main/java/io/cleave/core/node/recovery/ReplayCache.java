@@ -312,9 +312,11 @@ public final class ReplayCache {
                 durable.thenCompose(end -> (hasFailed ? replayer.advance(sofar, end) : replayer.keepUp(sofar, end))
                         .thenApply(replay -> end)),
                 (end, failure) -> {
-                    // A follower doesn't ask while it reads, and a large log takes longer than an unwanted replay is kept.
+                    // A follower doesn't ask while it reads, and a large log takes longer than an unwanted replay is
+                    // kept.
                     archive.wantedAtNanos = environment.clock().nanos();
-                    archive.pursuit.ended(end != null && end > 0, environment.clock().nanos());
+                    archive.pursuit.ended(
+                            end != null && end > 0, environment.clock().nanos());
                     whenRead.run();
                 });
     }

@@ -9,11 +9,8 @@ import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
-import io.cleave.core.ring.RingItem;
-import io.cleave.core.topic.Topic;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Measures how a range's topics and load are spread, a stretch at a time so that appends don't wait for it. It visits no topic:

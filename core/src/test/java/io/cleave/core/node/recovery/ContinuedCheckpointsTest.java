@@ -106,7 +106,8 @@ class ContinuedCheckpointsTest implements Clock {
     }
 
     private void commit(Change... changes) {
-        table = table.apply(new Commit(table.version() + 1, table.ringVersion() + 1, 0, 0, 0, "", "", List.of(changes)));
+        table = table.apply(
+                new Commit(table.version() + 1, table.ringVersion() + 1, 0, 0, 0, "", "", List.of(changes)));
     }
 
     @Override

@@ -1,20 +1,20 @@
 package io.cleave.core.node.serve;
 
-import io.cleave.core.ring.PartitionRef;
-import io.cleave.core.protocol.Message;
-import io.cleave.core.topic.Topic;
-import java.util.Random;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.load.Load;
 import io.cleave.core.log.ListWriter;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.protocol.Control;
+import io.cleave.core.protocol.Message;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.topic.Topic;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -39,7 +39,8 @@ class LoadSurveyorTest {
     @CsvSource({"10, 0", "3000, 0", "300000, 0", "300000, 40"})
     void howeverManyTopicsThereAreAndHoweverDenselyTheyLieItTakesAFewSteps(int count, int shift) {
         OwnerState state = new OwnerState(new Incarnation(0, 1), ListWriter.log(1, new ArrayList<>()));
-        long[] hashes = new Random(1).longs(count).map(hash -> hash >> shift).distinct().toArray();
+        long[] hashes =
+                new Random(1).longs(count).map(hash -> hash >> shift).distinct().toArray();
         for (long hash : hashes) {
             state.topics.put(Topic.created(new PartitionRef("t", 0, hash, 1)), 1);
         }
