@@ -78,7 +78,7 @@ Letting the log simply continue needs no hook, and the append's path is untouche
 ### Followers
 
 A replay from nothing still takes as long as the log's checkpoint is large, so the wait is independent of size only with a follower. `FollowerPlanner` gives one to every node with 20,000 topics, however busy the others are,
-and up to three to a node that is also very busy. `SplitPlanner` prefers them as destinations, and `HeirPlanner` as heirs. A follower goes by the table, so it keeps its replay when its writer gives a range away.
+and up to three to a node that is also very busy. `SplitPlanner` prefers them as destinations, and `HeirPlanner` as heirs. A follower keeps its replay when its writer gives a range away, and takes on a new range where it meets the `CONTINUE`.
 
 An operator's pace has nothing left to spare the source. It now only puts the cutover off, and the progress that is shown is the smaller of what has been replayed and what the pace allows.
 
@@ -98,3 +98,81 @@ That took 14 s on a crowded machine. Larger worlds passed once: two appends with
 
 The model doesn't show that anything ends, has no second range or merge, and promises nothing of what was acknowledged before a loss. The simulation covers those.
 It was written from the design, after the first code, and it missed the bug that the simulation found: the read that broke off, in 3 of 1,200 seeds. That rule was added afterwards.
+
+## The simulation
+
+`SimulationTest.continuingLogsKeepsEveryPromise` is the combined simulation with the switch on, and with faults aimed also at the seal, the first serving, the rewrite and a second continuation. It passed 6,000 seeds, and the build runs 2,000.
+In a sixth of them an heir continues a log whose writer died while rewriting. `-Dsim.continuing=true` turns the switch on in every other simulation, and those passed 100 seeds each, apart from two cases under [what is open](#what-comes-next).
+
+Ten bugs were planted in the real code, one at a time.
+
+| planted | found by |
+| --- | --- |
+| The adoption is reported at once. Heirs ignore continuations, or apply only the newest. The seal is answered early. The tail isn't read. A reminder empties the range. | the simulation, each within six seeds |
+| Replays start after an open continuation. A sealed topic forgets producers. A read that broke off counts. | not 1,200 seeds, though an earlier build's had found the third; `ContinuedCheckpointsTest` was written for them |
+| A source continues its own gift. | not 1,200 seeds; a script in `ContinuationTest` was written for it |
+
+The other simulations lose disks only at rest, so `LossSimulationTest.aLossOrARestoreWhileOwnersRewrite…` was added. It failed for 6 of 600 seeds, and passes them now.
+
+- The search for earlier holders took a log that had only continued a range for one that held it, so whole records stayed hidden. `EarlierHolders` now applies such logs in turn.
+- A topic pointed past the end of a live log, when the log that came next was lost. It now points into the lost one.
+
+Running the old simulations for more seeds also found [a loss in the released code](bugs/undone-batches-displace-later-ones.md).
+
+## The other design: pages on demand
+
+[The prototype](patches/pages-on-demand.patch) writes pages of fixed ranges with a directory, and builds a page when it is first asked for. A page's changes since its checkpoint lie all over the log, so the writer also sorts summaries of its appends by page,
+ten times a second, into runs that it merges four at a time. Without those the tail would be a whole checkpoint long.
+
+It runs in one process, not in the lab. It writes a log in memory with the shipped codecs and each workload's topics, rate and skew, takes it over in each way, and checks every topic's end.
+The figures are one thread's CPU time in ms, from one run each on a crowded machine, with flat topics and about 64 to a page. The network and the disks are left out, except for the last column, which charges 10 µs for a read.
+
+| like | topics | appends a second | replay and rewrite, as today | replay only | a follower's last 100 ms | pages: the longest wait | with reads |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| `hot-split`, `quick-failover` | 50,000 | 45,000 | 104 | 101 | 17 | 25 | 44 |
+| `large-nodes` | 500,000 | 12,000 | 1,141 | 1,099 | 8 | 20 | 127 |
+| four times as large | 2,000,000 | 12,000 | 5,653 | 5,493 | 29 | 187 | 897 |
+| a tenth of `big-split` | 100,000 | 165,000 | 437 | 429 | 39 | 269 | 362 |
+| `big-split` | 1,000,000 | 165,000 | 3,242 | 3,166 | 44 | 1,539 | 2,117 |
+| the same, with 16 topics to a page | 1,000,000 | 165,000 | 3,306 | 3,223 | 50 | 1,191 | 3,071 |
+
+With topics as objects, pages waited 4, 82 and 1,170 ms in the second, third and fifth rows with reads, and a follower 17, 60 and 80.
+
+| | followers | pages on demand |
+| --- | --- | --- |
+| costs all the time | 1.6 to 3.6 µs an append on another node, the memory, and a read of the log | 0.4 to 1.5 µs an append on the owner, and 6 to 76% more bytes in the log |
+| under overload | the wait is the same | Every page is asked for within moments, so the wait is that of loading them all. |
+| a full restart, or a second failure | a whole replay | the same short wait |
+| new formats | one record | pages, directories and runs; and every scan must know of absent pages |
+
+**Followers win**, since overload is when relief is needed, and since they add nothing to the owner's thread. Slices weren't built, because the source would still do all the work.
+
+Two guesses were wrong. Pages were expected to lose everywhere, and they do well at ordinary rates. They remain the only way to make a full restart independent of size.
+And serving before rewriting was expected to be the large gain. In CPU it is 3% with flat topics and 10% with objects; what it really saves is the round trips of writing, and being able to take a range from a follower without staging it.
+
+## Planning
+
+`LoadSurveyor` no longer visits topics, with the switch on or off. It counts them by the map's pages and takes the load from the node's sample. A partition of 300,000 topics is surveyed in under 8 steps, where it took 293.
+The owner is still asked once.
+
+TIMINGS
+
+## What comes next
+
+In this order, to turn it on:
+
+1. **Have it tested independently on real processes,** with kills between `serves partition` and `adopted partition`, and a rolling upgrade. It has run in the lab, but nobody has tried to break it.
+2. **Give a destination that doesn't follow the source a cheaper start.** It replays the source's whole log, 150 to 280 MB for one partition of 62,000 topics in `large-nodes`, and reads small entries singly at under 4,000 a second. Drains and rebalancing would get slower.
+   Let it pull the range from a follower, as a run of items with the entry that each is as of, and replay from there. That is a checkpoint which comes over the network, and `HandoverSource.gather` nearly does it. Without a follower, ask the source.
+   Catching up should also use bulk reads.
+3. **Shorten the second failure.** An heir of an owner that was still rewriting has no head start, since the follower lacks what isn't rewritten yet. A live source still holds the sealed range, and could be that follower.
+4. **Tell the table when a partition is served.** It stays unsettled until it is rewritten. Until then it can't be split again, its owner isn't the controller of deletions (`Controller.ownSeatIn`), `RingNews` doesn't wake clients, and rounds wait.
+5. **Let followers be chosen with the rest.** Replace one that is slow, spread a dead node's load from its single heir, fence an unsealed source sooner than after `node.timeout` if it has a follower, and end the replay's restart every ten minutes, which leaves a log unfollowed.
+6. **Settle the pace and the resumed copy.** The manual promises that a copy resumes, and the lab counts first copies. Neither means anything now. `FoundBySimulationTest.aCopyThatIsStillCatchingUpIsNotAborted` and the other scripts that wait for chunks go with the copy.
+   `LimitsSimulationTest` loses a race with the rebalancer in 1 seed of 100, because moves are quicker. `ErasureSimulationTest` misses its bound by a second in 1 to 4 of 100, and in 2 with the switch off.
+7. **Freeze `CONTINUE`,** and remove the switch: `Continuing`, `NodeSettings.continuesLogs`, `CoordinatorSettings.followTopics`, `LogFollower.goesByTable` and `SplitPlanner.prefersFollowers`.
+8. **Delete the copy:** `MetadataCopy`, `CopyPass`, `CopyPace` but for `shareOf`, `CopyCursor`, the resuming in `Intake`, `Replay.takeStage` and `Child.stagedIn`'s uses. Below level 7 a destination can use `SourceLog` and then rewrite first, which lengthens the pause only until the level is raised.
+   A source of dd0c27e doesn't know `Reached`, so there it needs a sealing pull since the highest stamp, whose chunk names the stamp to read up to. `HandoverSource.gather` must stay while destinations of dd0c27e can pull.
+   `Stage` and the readers of `STAGED` and `ADOPT` stay, for old data and for the cases that rewrite first.
+
+One loss is known to remain beyond the fault model. If a continuing log loses its `CONTINUE` and every reminder of it, its other appends are dropped, as they are today when an unsettled `ADOPT` is lost.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.Cut;
 import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.coordinator.state.CoordinatorSettings;
 import io.cleave.core.protocol.Handover;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
@@ -143,6 +144,36 @@ class ContinuationTest {
             assertThat(s.table().partitions()).allMatch(each -> each.owner().node() == follower.id());
             assertThat(logs.entriesRead(source) - readBefore)
                     .isLessThanOrEqualTo(logs.entriesWritten(source) - writtenBefore + 3);
+        });
+    }
+
+    @Test
+    void aSourceThatInheritsItsOwnGiftRewritesItFirst() {
+        ClusterShape twoNodes = new ClusterShape(
+                        2,
+                        2,
+                        1,
+                        1,
+                        1500,
+                        Duration.ZERO,
+                        PLAIN.limits(),
+                        new CoordinatorSettings(Duration.ofSeconds(1), Duration.ofSeconds(2), Duration.ofSeconds(5), 2))
+                .continuingLogs();
+        Scenario.idle(twoNodes, s -> {
+            NodeHost source = s.cluster.hostOf(partition(s).owner());
+            move(s);
+            s.runTo(ProtocolStep.SERVING);
+            assertServesBeforeItIsSettled(s);
+            killOwner(s);
+            s.await("the source has it back", () -> partition(s).owner().node() == source.id());
+            String topic = s.cluster.traffic.topics().get(0);
+            while (s.append(source, topic) != Outcome.OK) {
+                s.world.runFor(MS);
+            }
+            assertThat(source.logged)
+                    .noneMatch(line -> line.endsWith("serves partition "
+                            + partition(s).id() + " at epoch " + partition(s).epoch()));
+            source.crash();
         });
     }
 

@@ -89,14 +89,16 @@ public final class LogFollower {
             replayCache.discardReadAhead(writer());
         }
         nextReadNanos = nowNanos + READ_INTERVAL_NANOS;
-        reading = replayCache.keepUp(
-                writer(), goesByTable ? followTable(nowNanos) : order.ranges(), () -> readEnded(nowNanos));
+        Runnable whenRead = () -> readEnded(nowNanos);
+        reading = goesByTable
+                ? replayCache.standBy(writer(), followTable(nowNanos), whenRead)
+                : replayCache.keepUp(writer(), order.ranges(), whenRead);
         return nextReadNanos;
     }
 
     private List<HashRange> followTable(long nowNanos) {
         List<HashRange> needed = ranges.needed(state.table(), nowNanos);
-        if (replayCache.adjust(writer(), ranges.givenAway())) {
+        if (replayCache.drop(writer(), ranges.givenAway())) {
             ranges.givenAway().clear();
         }
         return needed;

@@ -25,6 +25,11 @@ final class ReadWindow {
         followersReads = Math.min(WIDEST, 2 * followersReads);
     }
 
+    /** Two at a time are hardly quicker than a quiet log's small entries are written. */
+    void logIsLarge() {
+        followersReads = Math.max(followersReads, BEFORE_CUTOVER);
+    }
+
     /** For a range that is on its way from a live writer, which its appends wait for only after the cutover. */
     void destinationReads(boolean isWaitedFor) {
         reads = isWaitedFor ? WIDEST : Math.max(followersReads, BEFORE_CUTOVER);

@@ -182,6 +182,16 @@ public final class ReplayCache {
         return archive != null;
     }
 
+    /** As {@link #keepUp}, for a large log. The replay also keeps what the writer takes on later. */
+    boolean standBy(Incarnation writer, List<HashRange> ranges, Runnable whenRead) {
+        Archive archive = idleArchive(writer, ranges);
+        if (archive != null) {
+            archive.replay.widen();
+            archive.replay.window.logIsLarge();
+        }
+        return keepUp(writer, ranges, whenRead);
+    }
+
     /**
      * Keeps the replay of a live log close behind its writer, for a range that is on its way from there. A follower's replay serves
      * if it has the range.
@@ -230,12 +240,11 @@ public final class ReplayCache {
     }
 
     /**
-     * Has a live log's replay keep what its writer takes on, and drop these ranges. Says whether it could do so now.
+     * Has a live log's replay drop these ranges. Says whether it could do so now.
      */
-    boolean adjust(Incarnation writer, List<HashRange> givenAway) {
+    boolean drop(Incarnation writer, List<HashRange> givenAway) {
         Archive archive = archives.get(writer);
         if (archive != null && !archive.reading && !archive.closing) {
-            archive.replay.widen();
             archive.replay.drop(givenAway);
         }
         return archive == null || !archive.reading;

@@ -12,6 +12,7 @@ import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.NodeSettings;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.ring.HashRanges;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
 import io.cleave.core.table.FormatLevel;
@@ -29,7 +30,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
-/** The two rules for checkpoints that a simulated run is too short to need. */
+/** The rules for checkpoints that a simulated run seldom or never needs. */
 class ContinuedCheckpointsTest implements Clock {
     private static final Incarnation SELF = new Incarnation(0, 1);
     private static final Incarnation OTHER = new Incarnation(1, 1);
@@ -83,6 +84,26 @@ class ContinuedCheckpointsTest implements Clock {
         }
         assertThat(replayStart()).isGreaterThan(begun);
         assertThat(local.hasUnsettledAdoption()).isTrue();
+    }
+
+    @Test
+    void aReplayThatBrokeOffBeforeItsCheckpointEndedReachesNothing() {
+        for (int i = 0; i < 3000; i++) {
+            state.topics.put(Topic.created("topic-" + i), 1);
+        }
+        do {
+            now = now.plus(HOUR);
+            checkpointer.cutEntry();
+        } while (replayStart() == 0);
+        int start = (int) replayStart();
+
+        Replay replay = new Replay(1, HashRanges.ALL);
+        for (int entry = start; entry < entries.size(); entry++) {
+            assertThat(replay.reaches(start + 1L)).isFalse();
+            replay.apply(entry, entries.get(entry));
+        }
+        assertThat(entries).hasSizeGreaterThan(start + 1);
+        assertThat(replay.reaches(start + 1L)).isTrue();
     }
 
     private void writeEntry() {
