@@ -155,7 +155,24 @@ And serving before rewriting was expected to be the large gain. In CPU it is 3% 
 `LoadSurveyor` no longer visits topics, with the switch on or off. It counts them by the map's pages and takes the load from the node's sample. A partition of 300,000 topics is surveyed in under 8 steps, where it took 293.
 The owner is still asked once.
 
-TIMINGS
+## In the lab
+
+These are of one build with flat topics, with the switch off and on in turn. `big-split` had 14 cores and `large-nodes` the other 18 of the same machine, at the same time. Every run kept every promise, and missed its limits.
+
+**Before [the follower's fault](bugs/large-follower-starts-over.md) was found,** no large log stayed followed for long, so these show little more than a replay from nothing. The first run lost a tenth of its CPU to its host.
+
+| switch | `big-split`: worst second, ms | the split, s | its pause, ms | `large-nodes`: longest wait after the stall, ms | after the kill, ms |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| off | 24,642 | 11.2 | 48 | 8,225 | 6,717 |
+| on | 1,753 | 34.7 | 20 | 1,040 | 2,023 |
+| off | 3,785 | 2.6 | 44 | 3,277 | 5,308 |
+| on | 4,751 | 31.7 | 23 | 1,966 | 4,358 |
+
+With the switch on, the destinations served 20 to 40 ms after the cutover, and had rewritten 250,000 topics each within 0.9 s. But the cutover came only after the burst.
+The first guess was that a follower on one core can't keep up with 165,000 appends a second. A run that logged every slow read showed one that did, on a quarter of its core, while two others read the whole log again and again.
+In that run a follower that had survived took over 500,000 topics with a longest wait of 395 ms.
+
+An earlier attempt at all four workloads is worthless, since the host withheld two thirds of the CPU.
 
 ## What comes next
 
