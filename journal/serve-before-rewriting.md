@@ -112,9 +112,11 @@ Ten bugs were planted in the real code, one at a time.
 | Replays start after an open continuation. A sealed topic forgets producers. A read that broke off counts. | not 1,200 seeds, though an earlier build's had found the third; `ContinuedCheckpointsTest` was written for them |
 | A source continues its own gift. | not 1,200 seeds; a script in `ContinuationTest` was written for it |
 
-The other simulations lose disks only at rest, so `LossSimulationTest.aLossOrARestoreWhileOwnersRewrite…` was added. It failed for 6 of 600 seeds, and passes them now.
+The other simulations lose disks only at rest, so `LossSimulationTest.aLossOrARestoreWhileOwnersRewrite…` was added. It failed for 6 of 600 seeds at first.
 
 - The search for earlier holders took a log that had only continued a range for one that held it, so whole records stayed hidden. `EarlierHolders` now applies such logs in turn.
+- That fix also applied a log that came after the damaged one, which the heir then applied again. One of 40 seeds showed it after other changes had given them new histories.
+- It missed a holder whose rewrite was lost, and who had since given the range away and written a whole checkpoint, in one of 250 seeds. By the code, a lost `STAGED` has that effect today.
 - A topic pointed past the end of a live log, when the log that came next was lost. It now points into the lost one.
 
 Running the old simulations for more seeds also found [a loss in the released code](bugs/undone-batches-displace-later-ones.md).

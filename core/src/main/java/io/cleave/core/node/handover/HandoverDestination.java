@@ -6,7 +6,6 @@ import io.cleave.core.metrics.LatencyTotal;
 import io.cleave.core.node.recovery.Checkpointer;
 import io.cleave.core.node.recovery.ContinuedReplays;
 import io.cleave.core.node.recovery.Estate;
-import io.cleave.core.node.recovery.PreviousLog;
 import io.cleave.core.node.recovery.ReplayCache;
 import io.cleave.core.node.state.Continuation;
 import io.cleave.core.node.state.LocalPartition;
@@ -76,7 +75,7 @@ public final class HandoverDestination {
     }
 
     public void tableChanged() {
-        replayCache.expect(PreviousLog.of(state.self.node(), state.table()));
+        replayCache.tableChanged(state.table(), state.self.node());
         Map<Long, Task> next = new TreeMap<>();
         for (Split split : state.table().splits()) {
             for (Child child : split.children()) {

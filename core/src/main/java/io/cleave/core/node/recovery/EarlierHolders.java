@@ -9,11 +9,14 @@ import io.cleave.core.node.state.Transfer;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.HashRanges;
 import io.cleave.core.table.PackTiers;
+import io.cleave.core.table.Table;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -30,17 +33,20 @@ final class EarlierHolders {
     /** @param last a replay of the whole log, which knows all its transfers */
     private record Holder(Replay last, long end) {}
 
-    private record Unfinished(Holder holder, Continuation continuation) {}
+    private record Unfinished(long logId, long end, Continuation continuation) {}
 
     private final Logs logs;
+    private final Table table;
     private final Replayer replayer;
     private final Replay damaged;
     private final List<Holder> holders = new ArrayList<>();
     private final List<Transfer> adoptions = new ArrayList<>();
+    private final Map<Continuation, Unfinished> unfinished = new LinkedHashMap<>();
     private final ItemMap found = new ItemMap();
 
     /** @param damaged has been given all the entries that are left */
-    EarlierHolders(Logs logs, Replayer replayer, Replay damaged) {
+    EarlierHolders(Logs logs, Table table, Replayer replayer, Replay damaged) {
+        this.table = table;
         this.logs = logs;
         this.replayer = replayer;
         this.damaged = damaged;
@@ -53,21 +59,40 @@ final class EarlierHolders {
                                 .filter(log -> PackTiers.of(log.getKey()) == PackTiers.NONE)
                                 .toList(),
                         log -> learnTransfers(log.getKey(), log.getValue())))
-                .thenCompose(learned -> inTurn(holders, this::collect))
-                .thenCompose(collected -> inTurn(unfinished(), this::apply))
+                .thenCompose(learned -> collectAll())
+                .thenCompose(collected -> inTurn(toApply(), this::apply))
                 .thenApply(applied -> found);
     }
 
-    private List<Unfinished> unfinished() {
-        return holders.stream()
-                .filter(holder -> holder.last().logId() != damaged.logId())
-                .flatMap(holder -> holder.last().openContinuations().stream().map(each -> new Unfinished(holder, each)))
+    /** A holder that turns out not to have finished makes its own source count, so they are all gone through again. */
+    private CompletableFuture<Void> collectAll() {
+        int[] known = {-1};
+        return Futures.repeatWhile(
+                () -> known[0] < unfinished.size(),
+                () -> {
+                    known[0] = unfinished.size();
+                    found.cutOut(HashRange.ALL);
+                    return inTurn(holders, this::collect);
+                },
+                replayer.background());
+    }
+
+    private List<Unfinished> toApply() {
+        return unfinished.values().stream()
+                .filter(each -> !isInLineage(each.continuation()))
                 .sorted(Comparator.comparingLong(each -> each.continuation().epoch()))
                 .toList();
     }
 
-    private CompletableFuture<?> apply(Unfinished unfinished) {
-        Continuation continuation = unfinished.continuation();
+    /** Such a one comes after the damaged log, and the heir applies it in its turn. */
+    private boolean isInLineage(Continuation continuation) {
+        return table.partition(continuation.partition()).stream()
+                .flatMap(partition -> partition.lineage().stream())
+                .anyMatch(tenure -> tenure.epoch() == continuation.epoch());
+    }
+
+    private CompletableFuture<?> apply(Unfinished log) {
+        Continuation continuation = log.continuation();
         List<HashRange> ranges = new HashRanges(within(continuation.range(), damaged.limit.ranges()))
                 .without(adoptions.stream()
                         .filter(adoption -> adoption.ringVersion() > continuation.epoch())
@@ -79,10 +104,10 @@ final class EarlierHolders {
         }
         ItemMap base = new ItemMap();
         ranges.forEach(range -> base.paste(range, found.cutOut(range)));
-        Replay replay = new Replay(unfinished.holder().last().logId(), ranges);
+        Replay replay = new Replay(log.logId(), ranges);
         replay.bases().give(continuation, Estate.doubted(base, damaged.lostAt()));
         return new LogScan(logs, replay.logId(), replayer.background())
-                .forwards(continuation.entry(), unfinished.holder().end(), (entry, bytes) -> {
+                .forwards(continuation.entry(), log.end(), (entry, bytes) -> {
                     damaged.countStep();
                     replay.applyOrPassOver(entry, bytes, new ItemMap());
                     return true;
@@ -112,18 +137,13 @@ final class EarlierHolders {
 
     private CompletableFuture<?> collect(Holder holder) {
         List<HashRange> wanted = damaged.limit.ranges();
-        List<HashRange> whole = new HashRanges(wanted)
-                .without(holder.last().openContinuations().stream()
-                        .map(Continuation::range)
-                        .toList())
-                .toList();
         List<Transfer> givenAway = holder.last()
                 .transfers()
                 .filter(transfer -> transfer.adoption() == null)
                 .toList();
         return inTurn(givenAway, gift -> collect(holder, gift.entriesBefore(), within(gift.range(), wanted)))
                 .thenCompose(done ->
-                        collect(holder, holder.end(), holder.last().logId() == damaged.logId() ? List.of() : whole));
+                        collect(holder, holder.end(), holder.last().logId() == damaged.logId() ? List.of() : wanted));
     }
 
     private CompletableFuture<Void> collect(Holder holder, long entries, List<HashRange> ranges) {
@@ -133,6 +153,12 @@ final class EarlierHolders {
         List<Transfer> itsOwn = adoptionsOf(holder.last(), entries);
         return replay(holder.last().logId(), entries, ranges).thenAccept(then -> {
             ItemMap items = then.takeTopics(HashRange.ALL);
+            for (Continuation open : then.openContinuations()) {
+                unfinished.putIfAbsent(open, new Unfinished(then.logId(), entries, open));
+                adoptions.removeIf(adoption -> adoption.ringVersion() == open.epoch()
+                        && adoption.range().equals(open.range()));
+                items.cutOut(open.range());
+            }
             found.raiseFormatLevel(items.formatLevel());
             items.scan(HashRange.ALL, 0, (item, stamp) -> {
                 if (lastAdoptionOf(item.hash(), itsOwn) >= lastAdoptionOf(item.hash(), adoptions)) {
@@ -144,11 +170,9 @@ final class EarlierHolders {
     }
 
     private List<Transfer> adoptionsOf(Replay replay, long beforeEntry) {
-        List<Long> unfinished =
-                replay.openContinuations().stream().map(Continuation::epoch).toList();
+
         return replay.transfers()
                 .filter(transfer -> transfer.adoption() != null
-                        && !unfinished.contains(transfer.ringVersion())
                         && transfer.entriesBefore() < beforeEntry
                         && damaged.limit.ranges().stream().anyMatch(transfer.range()::overlaps))
                 .toList();

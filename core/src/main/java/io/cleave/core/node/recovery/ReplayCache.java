@@ -7,6 +7,7 @@ import io.cleave.core.log.LostEntryException;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Table;
 import io.cleave.core.table.Tenure;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,6 +70,9 @@ public final class ReplayCache {
 
     /** Of live logs, for ranges on their way here that the first replay of the same log lacks. */
     private final List<Archive> further = new ArrayList<>();
+
+    /** The background reads it after a loss. */
+    private volatile Table table = Table.UNSEEDED;
 
     private List<PreviousLog> previousLogs = List.of();
     private String lastFailure = "";
@@ -140,8 +144,9 @@ public final class ReplayCache {
         return archive == null ? 0 : archive.replay.bytes();
     }
 
-    public void expect(List<PreviousLog> logs) {
-        previousLogs = logs;
+    public void tableChanged(Table newer, int self) {
+        table = newer;
+        previousLogs = PreviousLog.of(self, newer);
     }
 
     /** Closes and reads this node's own earlier logs, before any of their partitions is on its way in. */
@@ -364,17 +369,17 @@ public final class ReplayCache {
                         ? withEarlierHolders(whole, end)
                         : CompletableFuture.completedFuture(whole))
                 .exceptionallyCompose(failure -> LostEntryException.caused(failure)
-                        ? new Salvage(replayer, sofar, end).runWithEarlierHolders(logs)
+                        ? new Salvage(replayer, sofar, end).runWithEarlierHolders(logs, table)
                         : CompletableFuture.failedFuture(failure));
     }
 
     /** The changes to a continued range have to be applied again, to what its earlier holder had. */
     private CompletableFuture<Replay> withEarlierHolders(Replay cutShort, long end) {
         return !cutShort.hasOpenContinuation() || end < cutShort.next()
-                ? new EarlierHolders(environment.logs(), replayer, cutShort)
+                ? new EarlierHolders(environment.logs(), table, replayer, cutShort)
                         .find()
                         .thenApply(cutShort::withEarlier)
-                : new Salvage(replayer, cutShort, end).runWithEarlierHolders(environment.logs());
+                : new Salvage(replayer, cutShort, end).runWithEarlierHolders(environment.logs(), table);
     }
 
     private void reportGaps(Incarnation writer, Replay replay) {

@@ -6,6 +6,7 @@ import io.cleave.core.item.ItemMap;
 import io.cleave.core.log.EntryHeader;
 import io.cleave.core.log.Logs;
 import io.cleave.core.log.RecordPosition;
+import io.cleave.core.table.Table;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -39,8 +40,8 @@ final class Salvage {
     }
 
     /** As {@link #run}, and with the items that the lost entries may have adopted. If it fails, the replay is empty. */
-    CompletableFuture<Replay> runWithEarlierHolders(Logs logs) {
-        return run().thenCompose(damaged -> new EarlierHolders(logs, replayer, damaged).find())
+    CompletableFuture<Replay> runWithEarlierHolders(Logs logs, Table table) {
+        return run().thenCompose(damaged -> new EarlierHolders(logs, table, replayer, damaged).find())
                 .thenCompose(earlier -> applyWhatIsLeft(earlier)
                         .thenApply(whole ->
                                 !whole.hasGaps() && whole.hasOpenContinuation() ? whole.withEarlier(earlier) : whole))
