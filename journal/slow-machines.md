@@ -19,6 +19,8 @@ A starved owner can't see its clients' waits, since it reads its clock only once
 | a thread that wakes every 10 ms | It is exact, but would be most of an idle node's wake-ups. |
 | **the heartbeat's timer, and a look every 20 ms for a second after any that was 3 ms late** | Chosen (`StallMeter`). A healthy node wakes no more often. With stops of 5 to 50 ms for half of the time, a request waits 8.5 ms on average, and the meter's test finds 6 to 11. |
 
+The owner's queue counts a relayed append from when the node's thread takes it. Its wait for that thread shows in the relays' round trips instead.
+
 A relay's round trip is timed without a further message. The owner's answers carry its clock, and the relay's next message gives that back, plus the time for which it held it.
 Each round trip is weighted by the time since the last. Unweighted, a stop of 27 ms would be one sample among fourteen quick ones, although half of the appends waited for it.
 

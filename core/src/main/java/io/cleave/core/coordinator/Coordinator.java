@@ -178,7 +178,7 @@ public final class Coordinator {
                 time, failureDetector, loads, surveys, formats, membership, network, settings.followTopics() > 0);
         rebalancer = new Rebalancer(settings, time, failureDetector, loads);
         shutdowns = new GracefulShutdowns(failureDetector, network);
-        policyRunner = new PolicyRunner(clock, time, failureDetector, loads, requests, rebalancer);
+        policyRunner = new PolicyRunner(settings, clock, time, failureDetector, loads, requests, rebalancer);
         rounds = new RoundRunner(time, failureDetector, loads, logs, thread);
         heat = new HeatHistory(clock, time, loads);
         latencies = new LatencyHistory(clock);

@@ -164,13 +164,18 @@ final class ScriptedCluster implements Clock {
     }
 
     ScriptedCluster(List<Actor> founders, int partitions, int formatLevel, int followTopics) {
+        this(founders, partitions, formatLevel, followTopics, false);
+    }
+
+    ScriptedCluster(List<Actor> founders, int partitions, int formatLevel, int followTopics, boolean sheds) {
         settings = new CoordinatorSettings(
                         SETTINGS.nodeTimeout(),
                         SETTINGS.grace(),
                         SETTINGS.splitDeadline(),
                         founders.size(),
                         SETTINGS.hotAbove())
-                .followingFrom(followTopics);
+                .followingFrom(followTopics)
+                .sheddingLoad(sheds);
         commit(new Change.Seed("test", partitions), 1);
         if (formatLevel > FormatLevel.FIRST) {
             commit(new Change.RaiseFormatLevel(formatLevel), 1);

@@ -15,6 +15,7 @@ import io.cleave.server.admin.Candidate.Standing;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Continuing;
 import io.cleave.server.config.Setting;
+import io.cleave.server.config.Shedding;
 import io.cleave.server.context.ProcessContext;
 import io.cleave.server.health.ClusterSymptoms;
 import io.cleave.server.health.SymptomCollector;
@@ -288,7 +289,8 @@ final class Term implements AutoCloseable {
                 config.number(Setting.FOUNDING_NODES),
                 config.number(Setting.HOT_ABOVE),
                 config.number(Setting.FOLLOW_ABOVE),
-                Continuing.FOLLOW_TOPICS);
+                Continuing.FOLLOW_TOPICS,
+                Shedding.IS_ON);
     }
 
     @Override

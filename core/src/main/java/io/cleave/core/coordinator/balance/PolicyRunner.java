@@ -7,6 +7,7 @@ import io.cleave.core.coordinator.request.Basis;
 import io.cleave.core.coordinator.request.OperatorAnswer;
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.coordinator.request.PolicyVerdict;
+import io.cleave.core.coordinator.state.CoordinatorSettings;
 import io.cleave.core.coordinator.state.Overview;
 import io.cleave.core.coordinator.state.PartitionLoads;
 import io.cleave.core.coordinator.state.SplitEdits;
@@ -20,6 +21,8 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out the table's {@link Policy}. It asks for splits and merges just as an operator does, so they are planned,
@@ -37,16 +40,20 @@ public final class PolicyRunner {
     private final AutoSplitPlanner hot;
     private final HotNodePlanner hotNodes;
     private final AutoMergePlanner cold;
+    private final @Nullable LoadShedder shedder;
 
     /** When it last asked about each partition. One that still exists afterwards was refused or aborted. */
     private final Map<Long, Long> askedAt = new HashMap<>();
 
     private final Deque<Overview.Deed> deeds = new ArrayDeque<>();
     private List<String> reasons = List.of();
+    private List<String> shedding = List.of();
     private int unanswered;
+    private int unansweredReliefs;
     private long lookedAt;
 
     public PolicyRunner(
+            CoordinatorSettings settings,
             Clock clock,
             TermClock time,
             FailureDetector failureDetector,
@@ -59,10 +66,14 @@ public final class PolicyRunner {
         this.requests = requests;
         hot = new AutoSplitPlanner(failureDetector, loads);
         hotNodes = new HotNodePlanner(loads, rebalancer.overloaded);
+        shedder = settings.shedsLoad() ? new LoadShedder(time, failureDetector, loads) : null;
         cold = new AutoMergePlanner(time, loads);
     }
 
     public void tick(TableIndex index) {
+        if (shedder != null && shedder.isDue() && unansweredReliefs == 0) {
+            shed(failureDetector.inGrace() || !index.table().evicted().isEmpty() ? List.of() : shedder.look(index));
+        }
         long passedMs = time.since(lookedAt);
         if (passedMs < LOOK_EVERY_MS) {
             return;
@@ -83,7 +94,27 @@ public final class PolicyRunner {
     }
 
     public Overview.Reasoning reasoning(Policy policy) {
-        return new Overview.Reasoning(policy.isOn() ? List.copyOf(reasons) : List.of(), List.copyOf(deeds));
+        return new Overview.Reasoning(
+                Stream.concat(shedding.stream(), policy.isOn() ? reasons.stream() : Stream.empty())
+                        .toList(),
+                List.copyOf(deeds));
+    }
+
+    private void shed(List<LoadShedder.Relief> reliefs) {
+        shedding = reliefs.stream()
+                .limit(REASONS_OF_EACH_KIND)
+                .map(LoadShedder.Relief::why)
+                .toList();
+        for (LoadShedder.Relief relief : reliefs) {
+            OperatorRequest request = relief.request();
+            if (request != null) {
+                unansweredReliefs++;
+                requests.add(request, Basis.PRESENT, answer -> {
+                    unansweredReliefs--;
+                    remember(relief.why(), answer);
+                });
+            }
+        }
     }
 
     private List<String> act(List<PolicyVerdict> verdicts, TableIndex index) {
@@ -127,12 +158,18 @@ public final class PolicyRunner {
         unanswered--;
         if (answer instanceof OperatorAnswer.OfSplit granted) {
             cold.noteStarted(granted.split(), table);
-            remember(SplitEdits.name(granted.split()) + ": " + verdict.why());
+        } else if (answer instanceof OperatorAnswer.Refused refused
+                && refused.reason() == OperatorAnswer.Reason.UNAVAILABLE) {
+            askedAt.remove(request.partition());
+        }
+        remember(verdict.why(), answer);
+    }
+
+    private void remember(String why, OperatorAnswer answer) {
+        if (answer instanceof OperatorAnswer.OfSplit granted) {
+            remember(SplitEdits.name(granted.split()) + ": " + why);
         } else if (answer instanceof OperatorAnswer.Refused refused) {
-            if (refused.reason() == OperatorAnswer.Reason.UNAVAILABLE) {
-                askedAt.remove(request.partition());
-            }
-            remember("refused: " + verdict.why() + "; but " + refused.message());
+            remember("refused: " + why + "; but " + refused.message());
         }
     }
 

@@ -13,6 +13,7 @@ import java.time.Duration;
  * @param followAbove the appends a second from which another node follows a node's log; 0 is never
  * @param followTopics the topics from which a node's log has followers, however busy those are; 0 is never. It goes with {@code
  *     NodeSettings.continuesLogs}, and is off for the same reasons. See journal/serve-before-rewriting.md
+ * @param shedsLoad whether a slow or full owner loses its load unasked. It is off, for the reasons that {@code LoadShedder} gives
  */
 public record CoordinatorSettings(
         Duration nodeTimeout,
@@ -21,7 +22,8 @@ public record CoordinatorSettings(
         int foundingNodes,
         int hotAbove,
         int followAbove,
-        int followTopics) {
+        int followTopics,
+        boolean shedsLoad) {
     public CoordinatorSettings(
             Duration nodeTimeout,
             Duration grace,
@@ -29,7 +31,7 @@ public record CoordinatorSettings(
             int foundingNodes,
             int hotAbove,
             int followAbove) {
-        this(nodeTimeout, grace, splitDeadline, foundingNodes, hotAbove, followAbove, 0);
+        this(nodeTimeout, grace, splitDeadline, foundingNodes, hotAbove, followAbove, 0, false);
     }
 
     public CoordinatorSettings(
@@ -42,6 +44,12 @@ public record CoordinatorSettings(
     }
 
     public CoordinatorSettings followingFrom(int topics) {
-        return new CoordinatorSettings(nodeTimeout, grace, splitDeadline, foundingNodes, hotAbove, followAbove, topics);
+        return new CoordinatorSettings(
+                nodeTimeout, grace, splitDeadline, foundingNodes, hotAbove, followAbove, topics, shedsLoad);
+    }
+
+    public CoordinatorSettings sheddingLoad(boolean sheds) {
+        return new CoordinatorSettings(
+                nodeTimeout, grace, splitDeadline, foundingNodes, hotAbove, followAbove, followTopics, sheds);
     }
 }
