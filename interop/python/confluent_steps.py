@@ -7,11 +7,12 @@ flush                      answers with the values that were acknowledged since 
 commit TOPIC OFFSET        answers with the offset once it is confirmed
 commit-later TOPIC OFFSET  doesn't wait
 await-commits              waits until every commit has ended
+transaction CALL           init, begin, commit or abort; answers "ok", "abortable" or "fatal"
 """
 import sys
 from typing import Any
 
-from confluent_kafka import Consumer, Producer, TopicPartition
+from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 
 acknowledged: list[str] = []
 open_commits: set[int] = set()
@@ -28,9 +29,27 @@ def commit_ended(error: Any, partitions: list[Any]) -> None:
     open_commits.discard(partitions[0].offset)
 
 
+def send(producer: Any, topic: str, value: str) -> None:
+    try:
+        producer.produce(topic, value, on_delivery=delivered)
+    except KafkaException as failure:
+        # An earlier record may have failed the transaction already, and its commit will say so.
+        if failure.args[0].name() != "_STATE":
+            raise
+
+
+def transact(producer: Any, call: str) -> str:
+    try:
+        getattr(producer, "init_transactions" if call == "init" else call + "_transaction")()
+    except KafkaException as failure:
+        print(failure, file=sys.stderr)
+        return "abortable" if failure.args[0].txn_requires_abort() else "fatal"
+    return "ok"
+
+
 def carry_out(client: Any, order: str, topic: str = "", value: str = "") -> str:
     if order == "send":
-        client.produce(topic, value, on_delivery=delivered)
+        send(client, topic, value)
     elif order == "flush":
         client.flush()
         values = " ".join(acknowledged)
@@ -44,6 +63,8 @@ def carry_out(client: Any, order: str, topic: str = "", value: str = "") -> str:
     elif order == "await-commits":
         while open_commits:
             client.poll(0.1)
+    elif order == "transaction":
+        return transact(client, topic)
     else:
         raise ValueError(f"unknown order: {order}")
     return ""

@@ -8,7 +8,6 @@ import io.cleave.core.ring.HashRange;
 import io.cleave.lab.Needs;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
-import io.cleave.lab.kafka.RawClient;
 import io.cleave.lab.kafka.Stock;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,7 +17,6 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -29,9 +27,6 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.message.HeartbeatRequestData;
-import org.apache.kafka.common.message.HeartbeatResponseData;
-import org.apache.kafka.common.protocol.Errors;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -88,7 +83,7 @@ class OtherClientsIT {
         awaitReads(copier -> true);
         Map<Copier, Integer> generations = new HashMap<>();
         for (Copier copier : copiers) {
-            generations.put(copier, generationOf(copier.group()));
+            generations.put(copier, copier.generation(stock, admin));
         }
 
         writeDuring(() -> stock.cutOver(stock.splitUpToCutover(SOURCE)));
@@ -98,7 +93,7 @@ class OtherClientsIT {
         }
         awaitReads(copier -> true);
         for (Copier copier : copiers) {
-            assertThat(generationOf(copier.group()))
+            assertThat(copier.generation(stock, admin))
                     .as("after planned moves, the generation of %s", copier)
                     .isEqualTo(generations.get(copier));
         }
@@ -123,7 +118,7 @@ class OtherClientsIT {
                 softly.assertThat(byPartition(copier.read()))
                         .as("read by %s", copier)
                         .isEqualTo(byPartition(written));
-                softly.assertThat(generationOf(copier.group()))
+                softly.assertThat(copier.generation(stock, admin))
                         .as("the generation of %s", copier)
                         .isEqualTo(generations.get(copier));
             }
@@ -221,32 +216,6 @@ class OtherClientsIT {
                     });
         }
         return values;
-    }
-
-    private int generationOf(String group) throws Exception {
-        for (int generation = 1; generation < 100; generation++) {
-            if (hasGeneration(group, generation)) {
-                return generation;
-            }
-        }
-        throw new AssertionError(group + " has rebalanced a hundred times");
-    }
-
-    /** No request tells a group's generation, but a heartbeat in its member's name passes only with the right one. */
-    private boolean hasGeneration(String group, int generation) throws Exception {
-        var described = Objects.requireNonNull(
-                admin.describeConsumerGroups(List.of(group)).all().get().get(group));
-        if (described.members().isEmpty()) {
-            return false;
-        }
-        String member = described.members().iterator().next().consumerId();
-        try (RawClient gateway = new RawClient(stock.cluster().gateways().get(0).address())) {
-            var heartbeat = new HeartbeatRequestData()
-                    .setGroupId(group)
-                    .setMemberId(member)
-                    .setGenerationId(generation);
-            return gateway.call(heartbeat, new HeartbeatResponseData()).errorCode() != Errors.ILLEGAL_GENERATION.code();
-        }
     }
 
     private static Map<TopicPartition, OffsetAndMetadata> everyPartitionAt(long offset) {

@@ -1,7 +1,6 @@
 package io.cleave.server.kafka.clients;
 
 import java.util.EnumSet;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -9,12 +8,14 @@ import org.apache.kafka.common.protocol.ApiKeys;
 /** What a connection has shown of its client. The I/O thread takes the notes, and any thread may ask {@link Client}. */
 public final class ClientKind {
     /** What a client's ApiVersions has shown before its login. */
-    public record Greeted(String software, boolean inOldestVersion) {
-        public static final Greeted NOT_AT_ALL = new Greeted("", false);
+    public record Greeted(String software, String release, boolean inOldestVersion) {
+        public static final Greeted NOT_AT_ALL = new Greeted("", "", false);
     }
 
     /** ApiVersions, SaslHandshake and SaslAuthenticate. */
     private static final int REQUESTS_OF_A_LOGIN = 3;
+
+    private static final int MAX_RELEASE_LENGTH = 128;
 
     private static final Set<ApiKeys> NOT_FOR_ADMINS = EnumSet.of(
             ApiKeys.PRODUCE,
@@ -29,6 +30,7 @@ public final class ClientKind {
             ApiKeys.OFFSET_COMMIT);
 
     volatile Client.Software software = Client.Software.UNNAMED;
+    volatile String release = "";
     volatile boolean namesKafkaPython;
     volatile boolean hasOldestGreeting;
 
@@ -36,10 +38,13 @@ public final class ClientKind {
     volatile boolean asksInVersionsForOneBroker;
 
     volatile boolean asksAsSomeSarama;
+
+    /** Whether it hasn't greeted, and numbers this connection's requests from 1. Sarama and kafkajs begin at 0. */
+    volatile boolean countsFromOne;
+
     volatile short syncVersion = -1;
     volatile short offsetFetchVersion = -1;
     volatile boolean producer;
-    volatile Optional<LeaderChanges> leaderChanges = Optional.empty();
     volatile boolean hasSentPlainBatch;
     final RefusedBatches refusedBatches = new RefusedBatches();
     final WithheldLeaders withheldLeaders = new WithheldLeaders();
@@ -51,6 +56,7 @@ public final class ClientKind {
     private boolean hasAsked;
     private boolean hasAddedSinceEnd;
     private int firstCorrelationId = 1;
+    private int firstIdWithoutGreeting = 1;
 
     /** What it has called itself in ApiVersions. Cleave's own connections do so only in the first of several. */
     public void noteSoftware(String name) {
@@ -60,9 +66,14 @@ public final class ClientKind {
         }
     }
 
+    public void noteRelease(String version) {
+        release = version.substring(0, Math.min(version.length(), MAX_RELEASE_LENGTH));
+    }
+
     public void noteLogin(Greeted greeted) {
         hasOldestGreeting = greeted.inOldestVersion;
         firstCorrelationId += REQUESTS_OF_A_LOGIN;
+        firstIdWithoutGreeting += REQUESTS_OF_A_LOGIN - 1;
     }
 
     /** For questions that no particular request bears on. */
@@ -94,6 +105,9 @@ public final class ClientKind {
         // another node.
         if (!hasAsked && correlationId > firstCorrelationId) {
             reconnectedAtNanos = OptionalLong.of(nowNanos);
+        }
+        if (!hasAsked && request != ApiKeys.API_VERSIONS && correlationId == firstIdWithoutGreeting) {
+            countsFromOne = true;
         }
         hasAsked = true;
         if (onlyAdministers && NOT_FOR_ADMINS.contains(request)) {
