@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
- * Shows who waited in a run with one hot partition and no split: that partition, its owner's other partitions, or other nodes', and how
+ * Shows who waited in a run with one hot partition, before any split: that partition, its owner's other partitions, or other nodes', and how
  * evenly the hot partition's writers. It takes the history's folder, for how many seconds the clock ran, and spans of seconds such as 3-18.
  */
 public final class WhoWaits {
@@ -61,7 +61,7 @@ public final class WhoWaits {
         List<Wait> ofHot = waits.stream().filter(wait -> wait.topic().hot()).toList();
         LongSummaryStatistics range =
                 ofHot.stream().mapToLong(wait -> wait.topic().hash()).summaryStatistics();
-        int owner = ofHot.get(ofHot.size() - 1).node();
+        int owner = ofHot.get(0).node();
         Predicate<Wait> isHot =
                 wait -> wait.topic().hash() >= range.getMin() && wait.topic().hash() <= range.getMax();
         List<Wait> due = waits.stream()
