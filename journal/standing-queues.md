@@ -19,7 +19,11 @@ The log took in appends until 16 MB were under way. A bound by time is easy, but
 | a quiet log 20 ms from its disks gets the whole load: hold | **51** | 0 | 0 |
 | the delay jumps to 100 ms: hold | 166 | 166 | 101 |
 
-The first form was wrong for the machines that we care about: it held appends back where writes were only erratic. The last column ships. Its price is one hold of one write's time when all disks become slow, and a longer queue at first in a steep overload.
+The first form was wrong for the machines that we care about: it held appends back where writes were only erratic. The last column ships, with the change below. Its price is one hold of one write's time when all disks become slow, and a longer queue at first in a steep overload.
+
+**On real processes that form still kept a queue.** With `short-link.yaml` cut to 6,000 appends a second and 62 Mbit/s, log writes took 260 to 320 ms. A full entry needs 128 ms on that link, which counted as a silence, widened the window, and kept entries full.
+Without each entry's own time, and with at least 64 KiB instead of 128, they took 70 to 130 ms at the same rate, and the median of the node's other topics fell from 410 to 180 ms. That is one run of each, on a busy machine.
+In the model the quarter link's later writes fell from 81 ms to 30. We don't know what makes up the remaining 70 ms. A probe may meet what the third copy still has queued.
 
 We didn't build a plain window of so many entries, since entries grow with the backlog. Nor did we let the third copy lag so as to spend a full link on the two that acknowledge. That would give half as much again for a few seconds,
 but acknowledged entries would be on only two disks meanwhile. Passing entries from one copy to the third needs a new protocol between bookies.

@@ -12,7 +12,7 @@ import java.time.Duration;
  * queue run out, to time one small write that has nothing ahead of it.
  */
 final class WriteWindow {
-    private static final int MIN_BYTES = 128 << 10;
+    private static final int MIN_BYTES = 64 << 10;
 
     private static final long QUEUE_NANOS = Duration.ofMillis(20).toNanos();
 
@@ -127,7 +127,10 @@ final class WriteWindow {
             writeNanos += (tookNanos - writeNanos) / WRITES_AVERAGED;
         }
         lookForQueue(tookNanos, nowNanos);
-        long silence = nowNanos - silentSinceNanos;
+        // An entry's own time on the link is no stall. If it counted, large entries would keep the window wide, and
+        // that them large.
+        long ownNanos = peakBytesPerNano == 0 ? 0 : (long) (entryBytes / peakBytesPerNano);
+        long silence = nowNanos - silentSinceNanos - ownNanos;
         silentSinceNanos = nowNanos;
         longestSilenceNanos[interval] = Math.max(longestSilenceNanos[interval], silence);
         peakSilenceNanos = Math.max(peakSilenceNanos, silence);

@@ -67,6 +67,18 @@ class WriteWindowTest implements Clock, Logs.Writer {
         assertThat(longestWriteMs).isLessThan(130);
     }
 
+    @Test
+    void soHasOneOnWhichAFullEntryTakesATenthOfASecond() {
+        offeredMbPerSecond = 2.3;
+        run(2000);
+        linkMbPerSecond = 2;
+        run(3000);
+        run(10_000);
+
+        assertThat(storedMbPerSecond).isGreaterThan(0.97 * linkMbPerSecond);
+        assertThat(longestWriteMs).isLessThan(70);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {30, 100, 300})
     void disksThatSuddenlyAnswerLateHoldAppendsBackOnlyForOneWrite(int delayMs) {
