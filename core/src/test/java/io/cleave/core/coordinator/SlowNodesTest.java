@@ -9,6 +9,7 @@ import io.cleave.core.metrics.Timings;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Partition;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -116,6 +117,20 @@ class SlowNodesTest {
         assertThat(cluster.split(hot.id()).moving())
                 .singleElement()
                 .matches(child -> stall[child.destination().node()] == 0);
+    }
+
+    @Test
+    void andThoseThatWereSlowAMomentAgo() {
+        Partition hot = cluster.ownedBy(0).get(0);
+        cluster.heat.put(hot.id(), 40_000.0);
+        IntStream.range(2, 8).forEach(node -> stall[node] = 9 * MS);
+        IntStream.range(8, NODES)
+                .forEach(node -> cluster.heat.put(cluster.ownedBy(node).get(0).id(), 2000.0));
+        culpritsAfter(10_000);
+        Arrays.fill(stall, 0);
+
+        assertThat(culpritsAfter(5000)).isEmpty();
+        assertThat(cluster.split(hot.id()).moving().get(0).destination().node()).isGreaterThanOrEqualTo(8);
     }
 
     private static ScriptedCluster inZones(IntFunction<String> zoneOf) {

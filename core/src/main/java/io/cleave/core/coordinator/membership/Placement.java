@@ -154,7 +154,7 @@ public final class Placement {
                         + weight
                                 / 2
                                 * (busyShareOf(member)
-                                        + (isSlow(member) ? COST_OF_SLOWNESS : 0)
+                                        + COST_OF_SLOWNESS * slownessOf(member)
                                         + (hasJustStarted(member) ? 2 : 0)
                                         + (taken.contains(member.info().machine()) || isFollower(member) ? 1 : 0))));
         chosen.ifPresent(member -> give(member, weight, bytes));
@@ -191,9 +191,14 @@ public final class Placement {
         return failureDetector.slowNodes.isSlow(member.id());
     }
 
+    /** It is 1 for a node that is slow now. One that has lately been so is likely to be again. */
+    private double slownessOf(Member member) {
+        return isSlow(member) ? 1 : failureDetector.slowNodes.slowShareOf(member.id());
+    }
+
     /** A node that causes waits has nothing to spare, whatever its machine's counters say. */
     private double busyShareOf(Member member) {
-        return isSlow(member) ? 1 : failureDetector.machineBusyOf(member.incarnation());
+        return Math.max(slownessOf(member), failureDetector.machineBusyOf(member.incarnation()));
     }
 
     private long heapBytesOf(Member member) {

@@ -34,6 +34,11 @@ public final class SlowNodes {
     /** Only those who use a node can see that its network is slow, and they leave it. */
     private static final long UNSEEN_FOR_MS = 10_000;
 
+    /** The machines that were recorded were slow again and again, or hardly ever. */
+    private static final double REMEMBERED_MS = 60_000;
+
+    private static final double FORGOTTEN_SHARE = 0.005;
+
     private record Heard(Timings timings, long at) {}
 
     private record Spell(long since, long lastAt, Blame.Measure reason) {}
@@ -41,6 +46,7 @@ public final class SlowNodes {
     private final TermClock time;
     private final long overdueMs;
     private final Map<Incarnation, Heard> heard = new HashMap<>();
+    private final Map<Integer, Double> slowShares = new HashMap<>();
     private Map<Incarnation, Spell> spells = Map.of();
     private List<Integer> slow = List.of();
     private ClusterWaits waits = ClusterWaits.UNKNOWN;
@@ -60,6 +66,11 @@ public final class SlowNodes {
         return Collections.binarySearch(slow, node) >= 0;
     }
 
+    /** About how much of the last minute {@link #isSlow} was true of it, from 0 to 1. */
+    public double slowShareOf(int node) {
+        return slowShares.getOrDefault(node, 0.0);
+    }
+
     /** All of which {@link #isSlow} is true, in order. */
     public List<Integer> all() {
         return slow;
@@ -73,6 +84,7 @@ public final class SlowNodes {
         if (time.since(judgedAt) < JUDGE_EVERY_MS) {
             return;
         }
+        remember(Math.min(1, time.since(judgedAt) / REMEMBERED_MS));
         judgedAt = time.now();
         heard.keySet().removeIf(node -> !table.isLive(node));
         Map<Integer, Blame.Report> reports = new TreeMap<>();
@@ -90,6 +102,12 @@ public final class SlowNodes {
         });
         spells = lasting;
         waits = new ClusterWaits(blame.usual(), nameCulprits(table), nodes);
+    }
+
+    private void remember(double weight) {
+        slowShares.replaceAll((node, share) -> share * (1 - weight));
+        slow.forEach(node -> slowShares.merge(node, weight, Double::sum));
+        slowShares.entrySet().removeIf(share -> share.getValue() < FORGOTTEN_SHARE && !isSlow(share.getKey()));
     }
 
     private void judge(Incarnation node, Blame.Verdict verdict, boolean isUsed, Map<Incarnation, Spell> lasting) {
