@@ -12,8 +12,10 @@ import io.cleave.server.log.retention.CopyReport;
 import io.cleave.server.metrics.Metric;
 import io.cleave.server.metrics.Samples;
 import io.cleave.server.store.health.MemberHealth;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 
 /** A coordinator's metrics. Only the lease holder describes the cluster, so that scraping them all counts it once. */
@@ -56,7 +58,7 @@ final class ClusterMetrics {
         samples.add(Metric.COORDINATORS_MISSING, health.symptoms().coordinatorsMissing());
         status.nodes().forEach(this::node);
         status.nodes().forEach(node -> symptoms(node.id(), health.symptoms().of(node.id())));
-        health.views().overview().waits().culprits().forEach(this::culprit);
+        slowNodes(health.views().overview().waits());
         health.storeMembers().forEach(this::storeMember);
         health.copies().ifPresent(this::copies);
     }
@@ -124,9 +126,17 @@ final class ClusterMetrics {
         samples.add(Metric.NODE_WRITES_SLOW, symptoms.slowWriteMs() > 0, node);
     }
 
-    private void culprit(ClusterWaits.Culprit culprit) {
-        for (int node : culprit.nodes()) {
-            samples.add(Metric.NODE_SLOW, culprit.waitMicros() / 1e6, node, culprit.machine(), label(culprit.cause()));
+    private void slowNodes(ClusterWaits waits) {
+        Map<Integer, ClusterWaits.Culprit> culprits = new HashMap<>();
+        waits.culprits().forEach(culprit -> culprit.nodes().forEach(node -> culprits.put(node, culprit)));
+        for (ClusterWaits.OfNode node : waits.nodes()) {
+            ClusterWaits.Culprit culprit = culprits.get(node.id());
+            samples.add(
+                    Metric.NODE_SLOW,
+                    culprit == null ? 0 : culprit.waitMicros() / 1e6,
+                    node.id(),
+                    node.machine(),
+                    culprit == null ? "none" : label(culprit.cause()));
         }
     }
 

@@ -185,7 +185,7 @@ public enum Metric {
     NODE_SLOW(
             Source.LEASE_HOLDER,
             Type.GAUGE,
-            "The wait in seconds that the node causes, and why: cpu, disk, network or silence. Nodes that only suffer from it have no value.",
+            "The wait in seconds that the node causes, and why: cpu, disk, network or silence. The others, also those that suffer from it, have 0 and the cause none.",
             "node",
             "machine",
             "cause"),
