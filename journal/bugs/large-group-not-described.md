@@ -10,4 +10,4 @@ Status: fixed.
 
 **Fix.** A larger one is passed on without its subscriptions, which is the cost. Its members and assignments always fit. Raising the limit to 11 MiB would have let one description hold up the nodes' own messages.
 
-**Test.** `DescriptionRelayTest`.
+**Test.** `GroupRelayTest`.

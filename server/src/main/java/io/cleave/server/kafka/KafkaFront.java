@@ -33,7 +33,7 @@ import io.cleave.server.kafka.fetch.Fetcher;
 import io.cleave.server.kafka.fetch.LowWatermarks;
 import io.cleave.server.kafka.fetch.Watches;
 import io.cleave.server.kafka.group.GroupApis;
-import io.cleave.server.kafka.group.HeartbeatRelay;
+import io.cleave.server.kafka.group.GroupRelay;
 import io.cleave.server.kafka.home.HomeNodes;
 import io.cleave.server.kafka.home.InnerGatewayFactory;
 import io.cleave.server.kafka.login.KafkaPort;
@@ -187,7 +187,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                 new GroupShares(self.id(), groups::listGroups, detours, SystemClock.INSTANCE, tables, listingThread);
         context.tables().onChange(table -> shares.tableChanged());
         detours.on(shares::receive);
-        HeartbeatRelay relay = new HeartbeatRelay(self.id(), groups, detours, tables);
+        GroupRelay relay = new GroupRelay(self.id(), groups, detours, tables);
         detours.on(relay::receive);
         groupApis = thread -> new GroupApis(groups, shares, relay, directory, tables, thread);
         Optional<Keys> keys = context.config().keys();

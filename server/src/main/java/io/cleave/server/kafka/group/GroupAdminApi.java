@@ -33,7 +33,7 @@ import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.protocol.Errors;
 
 /** ListGroups, DescribeGroups and DeleteGroups. */
-record GroupAdminApi(GroupCalls calls, GroupShares shares, HeartbeatRelay relay) {
+record GroupAdminApi(GroupCalls calls, GroupShares shares) {
     private static final String CLASSIC = "classic";
 
     /** Earlier versions describe a group that doesn't exist as a dead one. */
@@ -100,7 +100,7 @@ record GroupAdminApi(GroupCalls calls, GroupShares shares, HeartbeatRelay relay)
         calls.askEach(
                 request,
                 ids.stream().map(GroupRequest.Describe::new).toList(),
-                (id, own) -> orFromOwner(request, id, own),
+                (id, own) -> request.hasLostItsClient() ? CompletableFuture.completedFuture(own) : calls.orFromOwner(request, new GroupRequest.Describe(id), own),
                 found -> {
                     DescribeGroupsResponseData response = new DescribeGroupsResponseData();
                     for (int i = 0; i < ids.size(); i++) {
@@ -109,16 +109,6 @@ record GroupAdminApi(GroupCalls calls, GroupShares shares, HeartbeatRelay relay)
                     }
                     return response;
                 });
-    }
-
-    private CompletableFuture<GroupResponse.Description> orFromOwner(
-            KafkaRequest request, String id, GroupResponse.Description own) {
-        return own.error() == GroupError.NOT_COORDINATOR && !request.hasLostItsClient()
-                ? relay.descriptions.pass(
-                        id,
-                        bytes -> request.on(
-                                calls.thread(), () -> request.memory().keepPartOfResponse(bytes)))
-                : CompletableFuture.completedFuture(own);
     }
 
     static Bytes shownSubscription(GroupResponse.Subscriber member) {

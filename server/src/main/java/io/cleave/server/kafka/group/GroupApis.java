@@ -27,21 +27,17 @@ public final class GroupApis {
     public GroupApis(
             GroupBroker broker,
             GroupShares shares,
-            HeartbeatRelay relay,
+            GroupRelay relay,
             TopicDirectory directory,
             Supplier<Table> tables,
             Executor thread) {
         this.thread = thread;
         this.tables = tables;
-        GroupCalls calls = new GroupCalls(
-                broker, new RelayedChanges(relay.changes, tables.get().ringVersion()), thread);
-        membership = new MembershipApi(
-                calls,
-                relay,
-                new UnreadPartitions(calls, directory),
+        GroupCalls calls = new GroupCalls(broker, relay, relay.newLine(), thread);
+        membership = new MembershipApi(calls, new UnreadPartitions(calls, directory),
                 new UnlistedSubscriptions(() -> tables.get().unlistedPrefixes()));
-        offsets = new OffsetsApi(calls, directory, new RepeatedCommits(), relay);
-        admin = new GroupAdminApi(calls, shares, relay);
+        offsets = new OffsetsApi(calls, directory, new RepeatedCommits());
+        admin = new GroupAdminApi(calls, shares);
     }
 
     public void findCoordinator(KafkaRequest request) {

@@ -26,12 +26,31 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** Puts one connection's requests to the node, and builds the responses on the connection's query thread. */
-record GroupCalls(GroupBroker broker, RelayedChanges relayed, Executor thread) {
+record GroupCalls(GroupBroker broker, GroupRelay relay, GroupRelay.Line line, Executor thread) {
     /** Each answer waits for a write to the log, and these share one. */
     private static final int DESCRIPTIONS_AT_ONCE = 64;
 
     <R> void ask(KafkaRequest request, GroupRequest<R> question, Function<R, ApiMessage> response) {
         coordinate(request, question, answer -> request.on(thread, () -> request.answer(response.apply(answer))));
+    }
+
+    /** The same, but if this node doesn't serve the group, it asks the owner. */
+    <R> void askAnywhere(KafkaRequest request, GroupRequest<R> question, Function<R, ApiMessage> response) {
+        coordinate(request, question, own -> {
+            var unused = orFromOwner(request, question, own)
+                    .thenAccept(answer -> request.on(thread, () -> request.answer(response.apply(answer))))
+                    .exceptionally(request::fail);
+        });
+    }
+
+    /** @param own this node's answer */
+    <R> CompletableFuture<R> orFromOwner(KafkaRequest request, GroupRequest<R> question, R own) {
+        if (!own.equals(question.failure(GroupError.NOT_COORDINATOR))) {
+            return CompletableFuture.completedFuture(own);
+        }
+        IntConsumer keep = bytes -> request.on(thread, () -> request.memory().keepPartOfResponse(bytes));
+        return CompletableFuture.completedFuture(question)
+                .thenComposeAsync(asked -> relay.pass(asked, keep), task -> request.on(thread, task));
     }
 
     void commit(KafkaRequest request, ClientsChange<GroupError> commit, Function<GroupError, ApiMessage> response) {
@@ -154,7 +173,7 @@ record GroupCalls(GroupBroker broker, RelayedChanges relayed, Executor thread) {
                 || question instanceof GroupRequest.Delete;
         long ring = request.lateness().senderRing();
         boolean mayBeRelayed =
-                ring == Broker.NO_RING && request.client().keepsItsFirstCoordinator() && ChangeRelay.carries(question);
+                ring == Broker.NO_RING && request.client().keepsItsFirstCoordinator() && PassedRequests.isAdminsChange(question);
         if (!mayBeRelayed && (!concernsOffsets || ring == Broker.NO_RING)) {
             broker.change(ring, change, (bytes, changesGroup) -> written.accept(bytes), answer);
             return;
@@ -167,7 +186,9 @@ record GroupCalls(GroupBroker broker, RelayedChanges relayed, Executor thread) {
         broker.change(ring, change, watched, result -> {
             boolean isElsewhere = result.equals(Optional.of(question.failure(GroupError.NOT_COORDINATOR)));
             if (isElsewhere && mayBeRelayed && !isInLog.get()) {
-                request.on(thread, () -> relayed.pass(request, change, answer));
+                request.on(thread, () -> {
+                    var unused = relay.passChange(request, change, line).thenAccept(answer).exceptionally(request::fail);
+                });
             } else if (isElsewhere && !mayBeRelayed && isInLog.get()) {
                 request.hangUp("this node was deposed before it knew whether the change was stored");
             } else {

@@ -1,5 +1,7 @@
 package io.cleave.server.kafka.group;
 
+import org.apache.kafka.common.protocol.ApiMessage;
+import java.util.function.Function;
 import static io.cleave.server.kafka.group.GroupCalls.codeOf;
 import static io.cleave.server.kafka.group.GroupCalls.orEmpty;
 import static io.cleave.server.kafka.group.GroupCalls.orNull;
@@ -46,15 +48,13 @@ final class MembershipApi {
     private static final short RELAYED_LEAVE = 0;
 
     private final GroupCalls calls;
-    private final HeartbeatRelay relay;
     private final UnreadPartitions unread;
     private final UnlistedSubscriptions unlisted;
 
-    MembershipApi(GroupCalls calls, HeartbeatRelay relay, UnreadPartitions unread, UnlistedSubscriptions unlisted) {
+    MembershipApi(GroupCalls calls, UnreadPartitions unread, UnlistedSubscriptions unlisted) {
         this.unlisted = unlisted;
         this.unread = unread;
         this.calls = calls;
-        this.relay = relay;
     }
 
     /** Gives the step that puts the join to the group. */
@@ -127,19 +127,12 @@ final class MembershipApi {
         HeartbeatRequestData asked = request.parse(new HeartbeatRequestData());
         var heartbeat = new GroupRequest.Heartbeat(
                 asked.groupId(), sender(asked.memberId(), asked.groupInstanceId(), asked.generationId()));
-        calls.coordinate(
-                request, heartbeat, error -> request.on(calls.thread(), () -> answer(request, heartbeat, error)));
-    }
-
-    private void answer(KafkaRequest request, GroupRequest.Heartbeat heartbeat, GroupError error) {
-        if (error == GroupError.NOT_COORDINATOR && request.version() == RELAYED_HEARTBEAT) {
-            var unused = relay.pass(heartbeat)
-                    .thenAccept(code -> request.on(
-                            calls.thread(), () -> request.answer(new HeartbeatResponseData().setErrorCode(code))))
-                    .exceptionally(request::fail);
-            return;
+        Function<GroupError, ApiMessage> response = error -> new HeartbeatResponseData().setErrorCode(codeOf(error));
+        if (request.version() == RELAYED_HEARTBEAT) {
+            calls.askAnywhere(request, heartbeat, response);
+        } else {
+            calls.ask(request, heartbeat, response);
         }
-        request.answer(new HeartbeatResponseData().setErrorCode(codeOf(error)));
     }
 
     void leave(KafkaRequest request) {
@@ -158,7 +151,7 @@ final class MembershipApi {
                         .toList(),
                 leavers.stream().anyMatch(each -> GroupRequest.Leave.AFTER_A_FAULT.equals(each.reason())));
         if (request.version() == RELAYED_LEAVE) {
-            calls.coordinate(request, leave, left -> request.on(calls.thread(), () -> answer(request, asked, left)));
+            calls.askAnywhere(request, leave, left -> new LeaveGroupResponseData().setErrorCode(codeOf(PassedRequests.errorOfOne(left))));
             return;
         }
         calls.ask(request, leave, left -> {
@@ -177,14 +170,5 @@ final class MembershipApi {
             }
             return response;
         });
-    }
-
-    private void answer(KafkaRequest request, LeaveGroupRequestData asked, GroupResponse.Left left) {
-        CompletableFuture<Short> outcome = left.error() == GroupError.NOT_COORDINATOR
-                ? relay.passLeave(asked.groupId(), asked.memberId())
-                : CompletableFuture.completedFuture(HeartbeatRelay.codeOfOne(left));
-        var unused = outcome.thenAccept(code -> request.on(
-                        calls.thread(), () -> request.answer(new LeaveGroupResponseData().setErrorCode(code))))
-                .exceptionally(request::fail);
     }
 }

@@ -43,7 +43,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** OffsetCommit, TxnOffsetCommit, OffsetFetch and OffsetDelete. */
-record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits repeats, HeartbeatRelay relay) {
+record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits repeats) {
     /** KIP-890. */
     private static final short FIRST_COMMIT_THAT_ADDS_ITS_GROUP = 5;
 
@@ -158,7 +158,7 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits re
                 }));
     }
 
-    /** See {@link OffsetsRelay}. */
+    /** See {@link GroupRelay}. */
     private static boolean needsRelay(KafkaRequest request, GroupResponse.Fetched fetched) {
         return request.client().mishandlesRefusedOffsetFetch()
                 && (fetched.error() == GroupError.NOT_COORDINATOR
@@ -167,8 +167,7 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits re
 
     /** After a lost connection librdkafka's consumer looks for its coordinator and asks again, and its admin client reports an error. */
     private void fetchFromOwner(KafkaRequest request, GroupRequest.FetchOffsets question) {
-        var unused = relay.offsets
-                .pass(question)
+        var unused = calls.relay().pass(question, bytes -> {})
                 .thenAccept(fetched -> request.on(calls.thread(), () -> {
                     if (fetched.error() == GroupError.NONE || !request.client().refetchesOffsetsOnlyAfterHangUp()) {
                         answerFetch(request, question.keys(), fetched);

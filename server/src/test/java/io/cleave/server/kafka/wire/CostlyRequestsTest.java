@@ -16,7 +16,7 @@ import io.cleave.server.audit.AuditEvent;
 import io.cleave.server.audit.AuditLog;
 import io.cleave.server.kafka.common.TopicDirectory;
 import io.cleave.server.kafka.group.GroupApis;
-import io.cleave.server.kafka.group.HeartbeatRelay;
+import io.cleave.server.kafka.group.GroupRelay;
 import io.cleave.server.kafka.memory.CostlyRequests;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
@@ -398,7 +398,7 @@ class CostlyRequestsTest implements GroupBroker {
         GroupApis groups = new GroupApis(
                 this,
                 shares,
-                new HeartbeatRelay(0, this, (to, message) -> {}, () -> Table.UNSEEDED),
+                new GroupRelay(0, this, (to, message) -> {}, () -> Table.UNSEEDED),
                 directory,
                 () -> Table.UNSEEDED,
                 channel.eventLoop());

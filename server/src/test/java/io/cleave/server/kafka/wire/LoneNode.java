@@ -47,7 +47,7 @@ import io.cleave.server.kafka.fetch.LowWatermarks;
 import io.cleave.server.kafka.fetch.Watches;
 import io.cleave.server.kafka.group.FindCoordinatorApi;
 import io.cleave.server.kafka.group.GroupApis;
-import io.cleave.server.kafka.group.HeartbeatRelay;
+import io.cleave.server.kafka.group.GroupRelay;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.kafka.order.Sender;
@@ -174,7 +174,7 @@ final class LoneNode implements ConnectionHandler, Clock {
                 new GroupApis(
                         node,
                         null,
-                        new HeartbeatRelay(0, node, this::loopBack, () -> TABLE),
+                        new GroupRelay(0, node, this::loopBack, () -> TABLE),
                         directory,
                         () -> TABLE,
                         thread),

@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-class DescriptionRelayTest {
+class GroupRelayTest {
     @Test
     void aGroupWhoseSubscriptionsDoNotFitIsStillDescribed() {
         GroupMember member = new GroupMember(
@@ -30,7 +30,7 @@ class DescriptionRelayTest {
                 GroupError.NONE, GroupState.STABLE, "consumer", "range", Collections.nCopies(2000, subscriber));
         List<Message> sent = new ArrayList<>();
 
-        new DescriptionRelay(answering(largest), (to, message) -> sent.add(message), () -> Table.UNSEEDED)
+        new GroupRelay(0, answering(largest), (to, message) -> sent.add(message), () -> Table.UNSEEDED)
                 .receive(new Address("lister", 1), new Directory.PassedDescribe(1, "g", 4 << 20));
 
         assertThat(((Directory.Described) sent.get(0)).members())
