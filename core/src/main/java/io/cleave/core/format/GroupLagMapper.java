@@ -42,7 +42,7 @@ final class GroupLagMapper {
             proto.addGroupsBuilder()
                     .setId(group.id())
                     .setState(toProto(group.state()))
-                    .setProtocolType(group.protocolType())
+                    .setProtocolType(group.protocolType()).setHasRoster(group.hasRoster())
                     .setMembers(group.members());
         }
         return proto.build();
@@ -52,7 +52,7 @@ final class GroupLagMapper {
         List<Summary> groups = Format.map(
                 proto.getGroupsList(),
                 group -> new Summary(
-                        group.getId(), fromProto(group.getState()), group.getProtocolType(), group.getMembers()));
+                        group.getId(), fromProto(group.getState()), group.getProtocolType(), group.getMembers(), group.getHasRoster()));
         return new Directory.GroupsListed(
                 proto.getId(), groups, Format.map(proto.getLeftList(), RingMapper::fromProto));
     }

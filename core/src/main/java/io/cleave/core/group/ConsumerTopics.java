@@ -1,5 +1,9 @@
 package io.cleave.core.group;
 
+import io.cleave.core.topic.TopicInfo;
+import java.util.Map;
+import java.util.List;
+import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.MalformedException;
 import java.nio.charset.StandardCharsets;
@@ -27,6 +31,36 @@ public final class ConsumerTopics {
             rest.slice(partitions * Integer.BYTES);
             return visitor.test(name, partitions);
         });
+    }
+
+    static Bytes subscriptionOf(List<String> topics) {
+        ByteWriter out = begin(topics.size());
+        topics.forEach(topic -> writeName(topic, out));
+        return end(out);
+    }
+
+    static Bytes assignmentOf(Map<TopicInfo, List<Integer>> partitions) {
+        ByteWriter out = begin(partitions.size());
+        partitions.forEach((topic, indexes) -> {
+            writeName(topic.name(), out).int32(indexes.size());
+            indexes.forEach(out::int32);
+        });
+        return end(out);
+    }
+
+    /** In version 0. */
+    private static ByteWriter begin(int topics) {
+        return new ByteWriter(256).int8(0).int8(0).int32(topics);
+    }
+
+    /** With no data of the application's. */
+    private static Bytes end(ByteWriter out) {
+        return Bytes.wrap(out.int32(-1).toBytes());
+    }
+
+    private static ByteWriter writeName(String topic, ByteWriter out) {
+        byte[] name = topic.getBytes(StandardCharsets.UTF_8);
+        return out.int8(name.length >> Byte.SIZE).int8(name.length).raw(name, 0, name.length);
     }
 
     private static boolean visit(Bytes bytes, BiPredicate<String, ByteReader> visitor) {

@@ -1,5 +1,6 @@
 package io.cleave.core.group;
 
+import io.cleave.core.group.roster.Roster;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.group.GroupChange.Age;
@@ -29,7 +30,7 @@ public final class Group implements RingItem {
     static final int FULL_BYTES = MAX_BYTES - (256 << 10);
 
     /** A group with any other flag is refused. */
-    public static final int KNOWN_FLAGS = ItemFlags.DELETED | ItemFlags.HAS_CHANGES | ItemFlags.HAS_TRANSACTIONS;
+    public static final int KNOWN_FLAGS = ItemFlags.DELETED | ItemFlags.HAS_CHANGES | ItemFlags.HAS_TRANSACTIONS | ItemFlags.HAS_ROSTER;
 
     /** With the 8-byte references that ZGC uses, and with what its coordinator keeps beside it. */
     private static final int BASE_HEAP_BYTES = 1024;
@@ -56,6 +57,10 @@ public final class Group implements RingItem {
     private final GroupRecords changeRecords = new GroupRecords();
     private final PendingOffsets pending = new PendingOffsets();
     private final ShownSubscriptions shown = new ShownSubscriptions();
+
+    /** Null until it is first needed, since most groups never have one. */
+    private @Nullable Roster roster;
+
     private Enter phase = new Enter(GroupState.EMPTY, 0, "", "", "");
     private Age age = new Age(0, 0);
     private int storedBytes;
@@ -129,6 +134,7 @@ public final class Group implements RingItem {
     @Override
     public int flags(int formatLevel) {
         return (deleted ? ItemFlags.DELETED : 0)
+                | (hasRoster() ? ItemFlags.HAS_ROSTER : 0)
                 | (pending.isEmpty() ? 0 : ItemFlags.HAS_TRANSACTIONS)
                 | (hasChanges() && formatLevel >= FormatLevel.SECOND ? ItemFlags.HAS_CHANGES : 0);
     }
@@ -140,6 +146,9 @@ public final class Group implements RingItem {
         List<GroupChange> others = new ArrayList<>(pending.asChanges());
         if (formatLevel >= FormatLevel.SIXTH) {
             others.addAll(shown.within(FULL_BYTES - storedBytes()));
+        }
+        if (hasRoster()) {
+            roster().asChanges().forEach(change -> others.add(new GroupChange.OfRoster(change)));
         }
         out.varint(2L + members.size() + offsets.size() + others.size());
         phase.writeTo(out);
@@ -181,6 +190,7 @@ public final class Group implements RingItem {
                 + changeRecords.heapBytes()
                 + pending.heapBytes()
                 + shown.heapBytes()
+                + (hasRoster() ? roster().heapBytes() : 0)
                 + members.size() * HEAP_BYTES_PER_MEMBER
                 + offsets.size() * HEAP_BYTES_PER_OFFSET;
     }
@@ -197,6 +207,18 @@ public final class Group implements RingItem {
 
     ShownSubscriptions shown() {
         return shown;
+    }
+
+    /** Whether it has members, and those speak the consumer protocol. */
+    public boolean hasRoster() {
+        return roster != null && !roster.isEmpty();
+    }
+
+    Roster roster() {
+        if (roster == null) {
+            roster = new Roster();
+        }
+        return roster;
     }
 
     PendingOffsets pending() {
@@ -225,6 +247,15 @@ public final class Group implements RingItem {
         return membersByInstance.get(instanceId);
     }
 
+    /** Whether the sender is a member, under the instance that it names. */
+    GroupError identify(GroupRequest.Sender sender) {
+        GroupMember member = member(sender.memberId());
+        if (member != null && (sender.instanceId().isEmpty() || sender.instanceId().equals(member.instanceId()))) {
+            return GroupError.NONE;
+        }
+        return staticMember(sender.instanceId()) == null ? GroupError.UNKNOWN_MEMBER_ID : GroupError.FENCED_INSTANCE_ID;
+    }
+
     /** How many members offer it. */
     int supportersOf(String protocol) {
         return supportersByProtocol.getOrDefault(protocol, 0);
@@ -244,7 +275,7 @@ public final class Group implements RingItem {
 
     /** The most that its members and offsets take when they are written. */
     int storedBytes() {
-        return storedBytes + pending.storedBytes();
+        return storedBytes + pending.storedBytes() + (hasRoster() ? roster().storedBytes() : 0);
     }
 
     void enter(Enter next) {
@@ -272,6 +303,9 @@ public final class Group implements RingItem {
         forget(members.remove(memberId));
         changeRecords.remove(memberId);
         shown.remove(memberId);
+        if (hasRoster()) {
+            roster().remove(memberId);
+        }
     }
 
     private void forget(@Nullable GroupMember member) {

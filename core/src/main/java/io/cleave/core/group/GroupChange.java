@@ -1,5 +1,6 @@
 package io.cleave.core.group;
 
+import io.cleave.core.group.roster.RosterChange;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.MalformedException;
@@ -50,7 +51,7 @@ public sealed interface GroupChange {
             case PUT_PENDING -> new PutPending(in.int64(), PutOffset.readFields(in));
             case END -> new End(in.int64(), in.int8() != 0);
             case SUBSCRIBE -> new Subscribe(in.string(), Bytes.wrap(in.sized()));
-            default -> throw new MalformedException("a change to a group of unknown kind " + kind);
+            default -> new OfRoster(RosterChange.read(kind, in));
         };
     }
 
@@ -276,6 +277,23 @@ public sealed interface GroupChange {
         @Override
         public void applyTo(Group group) {
             group.pending().end(producer, commits).forEach(group::putOffset);
+        }
+    }
+
+    record OfRoster(RosterChange change) implements GroupChange {
+        @Override
+        public int formatLevel() {
+            return FormatLevel.SEVENTH;
+        }
+
+        @Override
+        public void writeTo(ByteWriter out) {
+            change.writeTo(out);
+        }
+
+        @Override
+        public void applyTo(Group group) {
+            change.applyTo(group.roster());
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.cleave.core.group;
 
+import org.jspecify.annotations.Nullable;
 import io.cleave.core.group.GroupResponse.Description;
 import io.cleave.core.group.GroupResponse.Subscriber;
 import io.cleave.core.ordering.Tenure;
@@ -38,19 +39,22 @@ public final class GroupCoordinator {
         }
     }
 
-    final RebalanceProtocol membership;
+    final RebalanceProtocol classic;
     final Offsets offsets;
     final GroupTransactions transactions;
     private final GroupEditor editor;
     private final Sessions sessions;
+    private final RandomGenerator random;
+    private @Nullable ConsumerProtocol consumers;
 
     /** @param exists false for a group that is stored only if something changes it */
     public GroupCoordinator(Group group, boolean exists, RandomGenerator random, long nowNanos) {
         editor = new GroupEditor(group, exists, nowNanos);
         sessions = new Sessions(editor, random);
-        membership = new RebalanceProtocol(editor, sessions);
-        offsets = new Offsets(editor, membership);
-        transactions = new GroupTransactions(editor, membership, offsets);
+        this.random = random;
+        classic = new RebalanceProtocol(editor, sessions);
+        offsets = new Offsets(editor, this::membership);
+        transactions = new GroupTransactions(editor, this::membership, offsets);
         restartTimers(nowNanos);
     }
 
@@ -76,7 +80,7 @@ public final class GroupCoordinator {
 
     /** Removes members that have timed out, ends rebalances that are due, and expires offsets. */
     public void tick() {
-        membership.tick();
+        membership().tick();
         offsets.tick();
         transactions.tick();
     }
@@ -84,7 +88,7 @@ public final class GroupCoordinator {
     /** Gives every member its full timeout, since none could be heard until now. */
     public void restartTimers(long nowNanos) {
         editor.nowNanos = nowNanos;
-        membership.restartTimers();
+        membership().restartTimers();
     }
 
     /** They have been applied to the group already. */
@@ -103,7 +107,7 @@ public final class GroupCoordinator {
 
     /** Serves the request unless it is late, in which case the answer is empty. */
     public <R> void serve(ClientsChange<R> change, Tenure tenure, Consumer<Optional<R>> answer) {
-        new GroupOrdering(editor, change, tenure)
+        new GroupOrdering(editor, change, tenure, this::passesFence)
                 .unlessLate(
                         () -> change.request().serve(this, result -> answer.accept(Optional.of(result))),
                         () -> answer.accept(Optional.empty()));
@@ -128,6 +132,19 @@ public final class GroupCoordinator {
         transactions.failAll(GroupError.NOT_COORDINATOR);
     }
 
+    /** A group changes its protocol only while it is empty. */
+    Membership membership() {
+        return editor.group.hasRoster() ? consumers() : classic;
+    }
+
+    /** It starts afresh with a group's first member. */
+    ConsumerProtocol consumers() {
+        if (consumers == null || !editor.group.hasRoster()) {
+            consumers = new ConsumerProtocol(editor, random);
+        }
+        return consumers;
+    }
+
     Description describe() {
         Group group = editor.group;
         if (!editor.exists) {
@@ -138,11 +155,15 @@ public final class GroupCoordinator {
                 group.state(),
                 group.protocolType(),
                 group.phase().protocol(),
-                sessions.subscribers());
+                subscribers());
     }
 
     public List<Subscriber> subscribers() {
-        return sessions.subscribers();
+        return editor.group.hasRoster() ? consumers().views().asClassicMembers() : sessions.subscribers();
+    }
+
+    private boolean passesFence(GroupRequest.CommitOffsets commit) {
+        return membership().checkCommitter(commit.sender(), commit.offsets().keySet()) == GroupError.NONE;
     }
 
     GroupError delete() {

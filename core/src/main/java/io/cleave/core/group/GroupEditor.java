@@ -1,5 +1,6 @@
 package io.cleave.core.group;
 
+import io.cleave.core.group.roster.RosterChange;
 import io.cleave.core.ordering.Tenure;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +45,10 @@ final class GroupEditor {
         changes.add(change);
         exists |= !(change instanceof GroupChange.Note);
         generationBeganAtNanos = group.phase().generation() == generation ? generationBeganAtNanos : nowNanos;
+    }
+
+    void apply(RosterChange change) {
+        apply(new GroupChange.OfRoster(change));
     }
 
     boolean hasRoomFor(long moreBytes) {

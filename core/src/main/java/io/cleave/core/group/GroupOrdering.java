@@ -1,5 +1,6 @@
 package io.cleave.core.group;
 
+import java.util.function.Predicate;
 import io.cleave.core.group.GroupChange.PutOffset;
 import io.cleave.core.group.GroupChange.RemoveOffset;
 import io.cleave.core.group.GroupRequest.Sender;
@@ -31,8 +32,10 @@ final class GroupOrdering {
     private final Group group;
     private final ClientsChange<?> asked;
     private final Tenure tenure;
+    private final Predicate<GroupRequest.CommitOffsets> passesFence;
 
-    GroupOrdering(GroupEditor editor, ClientsChange<?> asked, Tenure tenure) {
+    GroupOrdering(GroupEditor editor, ClientsChange<?> asked, Tenure tenure, Predicate<GroupRequest.CommitOffsets> passesFence) {
+        this.passesFence = passesFence;
         this.editor = editor;
         this.asked = asked;
         this.tenure = tenure;
@@ -47,6 +50,8 @@ final class GroupOrdering {
             isServed = commitInTransaction(commit, serve);
         } else if (asked.request() instanceof GroupRequest.Join join) {
             isServed = join(join.sender(), serve);
+        } else if (asked.request() instanceof ConsumerBeat beat && beat.needsOrdering()) {
+            isServed = beat(beat.sender().memberId(), serve);
         } else if (asked.request() instanceof GroupRequest.Leave leave) {
             isServed = leave(leave.members(), serve);
         } else if (asked.request() instanceof GroupRequest.DeleteOffsets deletion
@@ -70,11 +75,12 @@ final class GroupOrdering {
         boolean isMember = !memberId.isEmpty();
         List<OffsetKey> keys = Stream.concat(commit.offsets().keySet().stream(), asked.missing().stream())
                 .toList();
-        if (keys.isEmpty() || (isMember && !isCurrent(commit.sender()))) {
+        if (keys.isEmpty() || (isMember && !passesFence.test(commit))) {
             serve.run();
             return true;
         }
-        LateRule rule = isMember ? ruleFor(memberId, editor.generationBeganAtNanos) : ruleForOthers();
+        long notBeforeNanos = group.hasRoster() ? Tenure.NEVER : editor.generationBeganAtNanos;
+        LateRule rule = isMember ? ruleFor(memberId, notBeforeNanos) : ruleForOthers();
         Change change = isMember ? Change.of(Kind.OFFSETS) : changeTo(keys);
         Effect effect = commit.offsets().entrySet().stream()
                 .map(each -> effectOf(each.getKey(), each.getValue()))
@@ -206,11 +212,6 @@ final class GroupOrdering {
         });
     }
 
-    private boolean isCurrent(Sender sender) {
-        return group.member(sender.memberId()) != null
-                && sender.generation() == group.phase().generation();
-    }
-
     private Effect effectOf(OffsetKey key, CommittedOffset wanted) {
         CommittedOffset stored = storedInLifeOf(key, wanted);
         if (stored == null
@@ -257,6 +258,19 @@ final class GroupOrdering {
             if (ofInstance != null) {
                 note(GroupRecords.OTHERS, ofInstance, change, null);
             }
+        }
+        return true;
+    }
+
+    /** A consumer keeps its id when it leaves and joins again. A late join by one that has gone gets no partitions. */
+    private boolean beat(String memberId, Runnable serve) {
+        Change change = Change.of(Kind.JOIN);
+        if (group.member(memberId) != null && ruleFor(memberId, Tenure.NEVER).isLate(change, Effect.OVERWRITES)) {
+            return false;
+        }
+        serve.run();
+        if (group.hasRoster() && group.member(memberId) != null) {
+            note(memberId, ruleFor(memberId, Tenure.NEVER), change, null);
         }
         return true;
     }

@@ -1,5 +1,7 @@
 package io.cleave.core.group;
 
+import io.cleave.core.group.GroupResponse.ConsumerDescription;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.group.GroupResponse.Description;
 import io.cleave.core.group.GroupResponse.Fetched;
 import io.cleave.core.group.GroupResponse.Joined;
@@ -14,7 +16,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A request about one group. Strings are empty where Kafka's are null. */
-public sealed interface GroupRequest<R> {
+public interface GroupRequest<R> {
     String groupId();
 
     R failure(GroupError error);
@@ -25,6 +27,11 @@ public sealed interface GroupRequest<R> {
     /** Only clients' work counts as load. */
     default boolean isLoad() {
         return true;
+    }
+
+    /** Below this it is refused. */
+    default int formatLevel() {
+        return FormatLevel.FIRST;
     }
 
     /** The node's own look at all of a group's offsets. */
@@ -94,7 +101,7 @@ public sealed interface GroupRequest<R> {
 
         @Override
         public void serve(GroupCoordinator coordinator, Consumer<Joined> answer) {
-            coordinator.membership.join(this, answer);
+            coordinator.classic.join(this, answer);
         }
     }
 
@@ -108,7 +115,7 @@ public sealed interface GroupRequest<R> {
 
         @Override
         public void serve(GroupCoordinator coordinator, Consumer<Synced> answer) {
-            coordinator.membership.sync(this, answer);
+            coordinator.classic.sync(this, answer);
         }
     }
 
@@ -120,7 +127,7 @@ public sealed interface GroupRequest<R> {
 
         @Override
         public void serve(GroupCoordinator coordinator, Consumer<GroupError> answer) {
-            answer.accept(coordinator.membership.heartbeat(sender));
+            answer.accept(coordinator.classic.heartbeat(sender));
         }
     }
 
@@ -140,7 +147,7 @@ public sealed interface GroupRequest<R> {
 
         @Override
         public void serve(GroupCoordinator coordinator, Consumer<Left> answer) {
-            List<GroupError> errors = coordinator.membership.leave(members);
+            List<GroupError> errors = coordinator.membership().leave(members);
             if (errors.contains(GroupError.NONE) && !isAfterAFault) {
                 coordinator.offsets.dropStartingPointsIfUnused();
             }
@@ -226,6 +233,19 @@ public sealed interface GroupRequest<R> {
         @Override
         public void serve(GroupCoordinator coordinator, Consumer<Description> answer) {
             answer.accept(coordinator.describe());
+        }
+    }
+
+    /** It finds only a group whose members speak the consumer protocol. */
+    record DescribeConsumers(String groupId) implements GroupRequest<ConsumerDescription> {
+        @Override
+        public ConsumerDescription failure(GroupError error) {
+            return new ConsumerDescription(error, GroupState.EMPTY, 0, "", List.of());
+        }
+
+        @Override
+        public void serve(GroupCoordinator coordinator, Consumer<ConsumerDescription> answer) {
+            answer.accept(coordinator.group().hasRoster() ? coordinator.consumers().views().describe() : failure(GroupError.GROUP_ID_NOT_FOUND));
         }
     }
 

@@ -1,5 +1,7 @@
 package io.cleave.core.group;
 
+import io.cleave.core.topic.TopicInfo;
+import io.cleave.core.group.roster.Subscription;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,5 +55,16 @@ public interface GroupResponse {
         }
     }
 
-    record Summary(String id, GroupState state, String protocolType, int members) {}
+    record ConsumerDescription(GroupError error, GroupState state, int epoch, String assignor, List<Member> members) {
+        /** @param subscription without its names, if they are too many to show */
+        public record Member(
+                GroupMember member,
+                int epoch,
+                Subscription subscription,
+                Map<TopicInfo, List<Integer>> assigned,
+                Map<TopicInfo, List<Integer>> target) {}
+    }
+
+    /** @param hasRoster whether its members speak the consumer protocol */
+    record Summary(String id, GroupState state, String protocolType, int members, boolean hasRoster) {}
 }

@@ -4,7 +4,7 @@ package io.cleave.core.group;
 public enum GroupState {
     /** It has no members, but may have offsets. */
     EMPTY,
-    /** It waits for its members to join again. */
+    /** It waits for its members to join again. In the consumer protocol, partitions are changing hands. */
     PREPARING_REBALANCE,
     /** A new generation has begun, and waits for its leader's assignment. */
     COMPLETING_REBALANCE,

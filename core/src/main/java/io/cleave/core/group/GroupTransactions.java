@@ -1,5 +1,6 @@
 package io.cleave.core.group;
 
+import java.util.function.Supplier;
 import io.cleave.core.group.GroupChange.PutOffset;
 import io.cleave.core.group.GroupRequest.CommitInTransaction;
 import io.cleave.core.group.GroupRequest.FetchOffsets;
@@ -27,11 +28,11 @@ final class GroupTransactions {
 
     private final GroupEditor editor;
     private final Group group;
-    private final RebalanceProtocol membership;
+    private final Supplier<Membership> membership;
     private final Offsets offsets;
     private final List<Waiting> waiting = new ArrayList<>();
 
-    GroupTransactions(GroupEditor editor, RebalanceProtocol membership, Offsets offsets) {
+    GroupTransactions(GroupEditor editor, Supplier<Membership> membership, Offsets offsets) {
         this.editor = editor;
         this.membership = membership;
         this.offsets = offsets;
@@ -39,7 +40,7 @@ final class GroupTransactions {
     }
 
     GroupError commit(CommitInTransaction request) {
-        GroupError error = mayCommit(request.sender());
+        GroupError error = mayCommit(request.sender(), request.offsets().keySet());
         if (error != GroupError.NONE || request.offsets().isEmpty()) {
             return error;
         }
@@ -74,13 +75,15 @@ final class GroupTransactions {
     }
 
     /** A producer from before KIP-447 names no member. One that does may commit during a rebalance, as in Kafka. */
-    private GroupError mayCommit(Sender sender) {
+    private GroupError mayCommit(Sender sender, Set<OffsetKey> keys) {
         if (sender.generation() < 0
                 && sender.memberId().isEmpty()
                 && (sender.instanceId().isEmpty() || group.state() == GroupState.EMPTY)) {
             return GroupError.NONE;
         }
-        return editor.exists ? membership.checkCurrent(sender) : GroupError.ILLEGAL_GENERATION;
+        GroupError error = editor.exists ? membership.get().checkCommitter(sender, keys) : GroupError.ILLEGAL_GENERATION;
+        // Producers know only the classic protocol's errors.
+        return error == GroupError.STALE_MEMBER_EPOCH ? GroupError.ILLEGAL_GENERATION : error;
     }
 
     void end(long producer, boolean commits) {

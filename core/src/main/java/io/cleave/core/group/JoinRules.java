@@ -48,7 +48,7 @@ final class JoinRules {
                         .anyMatch(name -> name.length() > MAX_NAME_LENGTH)) {
             return GroupError.INVALID_REQUEST;
         }
-        if (!agreesWithTheOthers(join, earlier, editor.group)) {
+        if (editor.group.hasRoster() || !agreesWithTheOthers(join, earlier, editor.group)) {
             return GroupError.INCONSISTENT_GROUP_PROTOCOL;
         }
         if (!editor.exists && !editor.room.onDisk()) {

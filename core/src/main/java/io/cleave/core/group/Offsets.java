@@ -1,5 +1,6 @@
 package io.cleave.core.group;
 
+import java.util.function.Supplier;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.group.GroupChange.Age;
@@ -34,11 +35,11 @@ final class Offsets {
 
     private final GroupEditor editor;
     private final Group group;
-    private final RebalanceProtocol membership;
+    private final Supplier<Membership> membership;
     private long agesAtNanos;
     private int generationAtLastStep = -1;
 
-    Offsets(GroupEditor editor, RebalanceProtocol membership) {
+    Offsets(GroupEditor editor, Supplier<Membership> membership) {
         this.editor = editor;
         this.membership = membership;
         group = editor.group;
@@ -47,7 +48,7 @@ final class Offsets {
     }
 
     GroupError commit(Sender sender, Map<OffsetKey, CommittedOffset> offsets) {
-        GroupError error = mayCommit(sender);
+        GroupError error = mayCommit(sender, offsets.keySet());
         if (error != GroupError.NONE) {
             return error;
         }
@@ -121,7 +122,7 @@ final class Offsets {
             return GroupError.COORDINATOR_NOT_AVAILABLE;
         }
         points.forEach(editor::apply);
-        membership.leave(List.of(sender));
+        membership.get().leave(List.of(sender));
         return GroupError.UNKNOWN_MEMBER_ID;
     }
 
@@ -170,7 +171,7 @@ final class Offsets {
     }
 
     /** A member may commit while a rebalance is prepared, since that is how it hands over its partitions. */
-    private GroupError mayCommit(Sender sender) {
+    private GroupError mayCommit(Sender sender, Set<OffsetKey> keys) {
         // librdkafka names its instance id even if it assigns its own partitions.
         if (group.state() == GroupState.EMPTY
                 && sender.generation() < 0
@@ -183,7 +184,7 @@ final class Offsets {
         if (!editor.exists) {
             return GroupError.ILLEGAL_GENERATION;
         }
-        GroupError error = membership.checkCurrent(sender);
+        GroupError error = membership.get().checkCommitter(sender, keys);
         return error == GroupError.NONE && group.state() == GroupState.COMPLETING_REBALANCE
                 ? GroupError.REBALANCE_IN_PROGRESS
                 : error;
@@ -257,6 +258,9 @@ final class Offsets {
         }
         if (group.state() != GroupState.STABLE || !group.protocolType().equals(CONSUMERS)) {
             return topic -> true;
+        }
+        if (group.hasRoster()) {
+            return topic -> group.roster().topic(topic) != null;
         }
         try {
             Set<String> unassigned = new HashSet<>();

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * COMPLETING_REBALANCE -> STABLE                the leader sends the assignment
  * </pre>
  */
-final class RebalanceProtocol {
+final class RebalanceProtocol implements Membership {
     /** A new group waits this long after each newcomer, so that members that start together rebalance once. */
     static final int INITIAL_DELAY_MS = 3000;
 
@@ -275,8 +275,13 @@ final class RebalanceProtocol {
                 : error;
     }
 
-    /** The fence: only a member of the present generation passes. It then counts as heard from. */
-    GroupError checkCurrent(Sender sender) {
+    @Override
+    public GroupError checkCommitter(Sender sender, Collection<OffsetKey> keys) {
+        return checkCurrent(sender);
+    }
+
+    /** Only a member of the present generation passes. It then counts as heard from. */
+    private GroupError checkCurrent(Sender sender) {
         GroupError error = identify(sender);
         if (error != GroupError.NONE) {
             return error;
@@ -289,17 +294,11 @@ final class RebalanceProtocol {
     }
 
     private GroupError identify(Sender sender) {
-        GroupMember member = group.member(sender.memberId());
-        if (member != null && isAbsentOr(sender.instanceId(), member.instanceId())) {
-            return GroupError.NONE;
-        }
-        return group.staticMember(sender.instanceId()) == null
-                ? GroupError.UNKNOWN_MEMBER_ID
-                : GroupError.FENCED_INSTANCE_ID;
+        return group.hasRoster() ? GroupError.UNKNOWN_MEMBER_ID : group.identify(sender);
     }
 
-    /** A tool may name a static member without its member id. */
-    List<GroupError> leave(List<Sender> leavers) {
+    @Override
+    public List<GroupError> leave(List<Sender> leavers) {
         int before = group.members().size();
         List<GroupError> errors = new ArrayList<>();
         for (Sender leaver : leavers) {
@@ -318,7 +317,8 @@ final class RebalanceProtocol {
         return errors;
     }
 
-    void tick() {
+    @Override
+    public void tick() {
         List<GroupMember> gone = sessions.timedOut();
         if (gone.isEmpty() && group.state() == COMPLETING_REBALANCE && isDue(rebalanceDeadlineNanos)) {
             gone = group.members().stream().filter(this::leads).toList();
@@ -329,7 +329,8 @@ final class RebalanceProtocol {
         }
     }
 
-    void restartTimers() {
+    @Override
+    public void restartTimers() {
         group.members().forEach(sessions::heardFrom);
         restartRebalanceTimer();
     }

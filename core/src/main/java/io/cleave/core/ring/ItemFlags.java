@@ -35,6 +35,9 @@ public final class ItemFlags {
     /** One of several partitions that knows how many its topic has. */
     public static final int HAS_COUNT = 0x0400;
 
+    /** A group whose members speak the consumer protocol. */
+    public static final int HAS_ROSTER = 0x0800;
+
     /** A topic that a carrier writes to. */
     public static final int HAS_MARKS = 0x1000;
 

@@ -324,7 +324,7 @@ class GroupSharesTest implements Clock {
                 .toList();
         List<Summary> groups = GROUPS.stream()
                 .filter(id -> served.stream().anyMatch(range -> range.contains(GroupIds.hash(id))))
-                .map(id -> new Summary(id, GroupState.EMPTY, "", 0))
+                .map(id -> new Summary(id, GroupState.EMPTY, "", 0, false))
                 .toList();
         return new GroupList(groups, served);
     }

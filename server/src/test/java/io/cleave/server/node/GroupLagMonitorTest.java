@@ -72,7 +72,7 @@ class GroupLagMonitorTest {
             @Override
             public void listGroups(Consumer<Optional<GroupList>> answer) {
                 answer.accept(Optional.of(new GroupList(
-                        List.of(new GroupResponse.Summary("readers", GroupState.EMPTY, "", 0)), List.of())));
+                        List.of(new GroupResponse.Summary("readers", GroupState.EMPTY, "", 0, false)), List.of())));
             }
         };
     }

@@ -108,7 +108,7 @@ public final class GroupRequestHandler {
                                         group.name(),
                                         group.state(),
                                         group.protocolType(),
-                                        group.members().size()))
+                                        group.members().size(), group.hasRoster()))
                                 .toList(),
                         served),
                 answer);
@@ -199,6 +199,10 @@ public final class GroupRequestHandler {
             Consumer<GroupCoordinator> decision) {
         if (runtime.collides(hash, request.groupId()) || !GroupIds.isLegal(request.groupId())) {
             refusal.accept(request.failure(GroupError.INVALID_GROUP_ID));
+            return;
+        }
+        if (request.formatLevel() > state.log.formatLevel()) {
+            refusal.accept(request.failure(GroupError.UNSUPPORTED_VERSION));
             return;
         }
         GroupCoordinator coordinator = Objects.requireNonNullElseGet(
