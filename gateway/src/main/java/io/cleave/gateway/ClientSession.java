@@ -239,6 +239,8 @@ final class ClientSession implements InnerGateway.Session {
             case JOIN_GROUP -> () -> groups(upstream).join(request);
             case SYNC_GROUP -> () -> groups(upstream).sync(request);
             case HEARTBEAT -> () -> groups(upstream).heartbeat(request);
+            case CONSUMER_GROUP_HEARTBEAT -> () -> groups(upstream).consumerHeartbeat(request);
+            case CONSUMER_GROUP_DESCRIBE -> () -> groups(upstream).describeConsumers(request);
             case LEAVE_GROUP -> () -> groups(upstream).leave(request);
             case OFFSET_COMMIT -> () -> groups(upstream).commit(request);
             case OFFSET_FETCH -> () -> groups(upstream).fetchOffsets(request);

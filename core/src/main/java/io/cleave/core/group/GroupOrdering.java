@@ -51,7 +51,7 @@ final class GroupOrdering {
         } else if (asked.request() instanceof GroupRequest.Join join) {
             isServed = join(join.sender(), serve);
         } else if (asked.request() instanceof ConsumerBeat beat && beat.needsOrdering()) {
-            isServed = beat(beat.sender().memberId(), serve);
+            isServed = beat(beat.sender(), serve);
         } else if (asked.request() instanceof GroupRequest.Leave leave) {
             isServed = leave(leave.members(), serve);
         } else if (asked.request() instanceof GroupRequest.DeleteOffsets deletion
@@ -263,9 +263,13 @@ final class GroupOrdering {
     }
 
     /** A consumer keeps its id when it leaves and joins again. A late join by one that has gone gets no partitions. */
-    private boolean beat(String memberId, Runnable serve) {
+    private boolean beat(Sender sender, Runnable serve) {
+        String memberId = sender.memberId();
         Change change = Change.of(Kind.JOIN);
-        if (group.member(memberId) != null && ruleFor(memberId, Tenure.NEVER).isLate(change, Effect.OVERWRITES)) {
+        GroupMember own = group.member(memberId);
+        GroupMember earlier = own == null ? group.staticMember(sender.instanceId()) : own;
+        if (earlier != null
+                && ruleFor(earlier.id(), Tenure.NEVER).isLate(change, own == null ? Effect.DESTROYS : Effect.OVERWRITES)) {
             return false;
         }
         serve.run();

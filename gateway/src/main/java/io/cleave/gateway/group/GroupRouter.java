@@ -1,5 +1,9 @@
 package io.cleave.gateway.group;
 
+import io.cleave.server.kafka.wire.Api;
+import io.cleave.server.kafka.group.ConsumerBeats;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import io.cleave.core.group.GroupIds;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.ring.Address;
@@ -141,6 +145,25 @@ public final class GroupRouter {
             isInTouchWithGroup = errorOf.apply(response) == Errors.NONE.code();
             request.answer(response);
         }));
+    }
+
+    public void consumerHeartbeat(KafkaRequest request) {
+        if (!Api.HAS_CONSUMER_PROTOCOL) {
+            ConsumerBeats.refuseAsSwitchedOff(request);
+            return;
+        }
+        ConsumerGroupHeartbeatRequestData beat = request.parse(new ConsumerGroupHeartbeatRequestData());
+        VerbatimCall call = promptCall(request, beat.groupId(), GroupRouter::errorOfConsumerBeat)
+                .onAnswer(response -> pass(request, response));
+        if (beat.memberEpoch() > 0 && beat.topicPartitions() == null) {
+            forwarder.forward(request, call);
+        } else {
+            forwardAfterOffsets(request, call);
+        }
+    }
+
+    public void describeConsumers(KafkaRequest request) {
+        forwarder.inTurn(request, () -> forwarder.forward(request, ManyGroupsCall.describeConsumers(request)));
     }
 
     public void leave(KafkaRequest request) {
@@ -404,6 +427,7 @@ public final class GroupRouter {
             case OFFSET_COMMIT -> commitHas(response, unavailable);
             case OFFSET_DELETE -> response.body().getShort() == unavailable;
             case JOIN_GROUP -> response.parse(new JoinGroupResponseData()).errorCode() == unavailable;
+            case CONSUMER_GROUP_HEARTBEAT -> errorOfConsumerBeat(response) == unavailable;
             case LEAVE_GROUP -> response.parse(new LeaveGroupResponseData()).errorCode() == unavailable;
             default -> false;
         };
@@ -411,6 +435,10 @@ public final class GroupRouter {
             request.closeAfterAnswer();
         }
         request.answer(response);
+    }
+
+    private static short errorOfConsumerBeat(RawMessage raw) {
+        return raw.parse(new ConsumerGroupHeartbeatResponseData()).errorCode();
     }
 
     private static boolean isRefusedCommit(RawMessage raw) {

@@ -1,5 +1,7 @@
 package io.cleave.gateway.group;
 
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import io.cleave.core.group.GroupIds;
 import io.cleave.core.ring.TransactionalIds;
 import io.cleave.gateway.forward.Call;
@@ -70,6 +72,19 @@ final class ManyGroupsCall<R> implements Call<String> {
                         DescribedGroup::errorCode,
                         id -> new DescribedGroup().setGroupId(id).setErrorCode(NOT_AVAILABLE),
                         groups -> new DescribeGroupsResponseData().setGroups(groups)));
+    }
+
+    static Call<String> describeConsumers(KafkaRequest request) {
+        return new ManyGroupsCall<>(
+                request,
+                request.parse(new ConsumerGroupDescribeRequestData()).groupIds(),
+                GroupRouter.PROMPT,
+                new Shape<ConsumerGroupDescribeResponseData.DescribedGroup>(
+                        ids -> new ConsumerGroupDescribeRequestData().setGroupIds(ids),
+                        raw -> raw.parse(new ConsumerGroupDescribeResponseData()).groups(),
+                        group -> group.errorCode(),
+                        id -> new ConsumerGroupDescribeResponseData.DescribedGroup().setGroupId(id).setErrorCode(NOT_AVAILABLE),
+                        groups -> new ConsumerGroupDescribeResponseData().setGroups(groups)));
     }
 
     static Call<String> delete(KafkaRequest request) {

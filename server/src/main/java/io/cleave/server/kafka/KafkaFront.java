@@ -1,5 +1,6 @@
 package io.cleave.server.kafka;
 
+import io.cleave.server.kafka.group.Surveyor;
 import io.cleave.common.SystemClock;
 import io.cleave.core.group.GroupBroker;
 import io.cleave.core.log.Logs;
@@ -187,7 +188,8 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         detours.on(shares::receive);
         GroupRelay relay = new GroupRelay(self.id(), groups, detours, tables);
         detours.on(relay::receive);
-        groupApis = thread -> new GroupApis(groups, shares, relay, directory, tables, thread);
+        Surveyor surveyor = new Surveyor(directory, lister::list, tables, maxListed, limits.listedNameBytes());
+        groupApis = thread -> new GroupApis(groups, shares, relay, directory, surveyor, tables, thread);
         Optional<Keys> keys = context.config().keys();
         authenticator = keys.map(own -> authenticatorOf(context, own));
         homes = new HomeNodes(
@@ -354,6 +356,8 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                 case JOIN_GROUP -> () -> groups.join(request);
                 case SYNC_GROUP -> () -> groups.sync(request);
                 case HEARTBEAT -> () -> groups.heartbeat(request);
+                case CONSUMER_GROUP_HEARTBEAT -> () -> groups.consumerHeartbeat(request);
+                case CONSUMER_GROUP_DESCRIBE -> () -> groups.describeConsumers(request);
                 case LEAVE_GROUP -> () -> groups.leave(request);
                 case OFFSET_COMMIT -> () -> groups.commit(request);
                 case OFFSET_FETCH -> () -> groups.fetchOffsets(request);

@@ -49,6 +49,7 @@ final class Frames {
             ApiKeys.DELETE_GROUPS,
             ApiKeys.JOIN_GROUP,
             ApiKeys.LEAVE_GROUP,
+            ApiKeys.CONSUMER_GROUP_HEARTBEAT,
             ApiKeys.INIT_PRODUCER_ID,
             ApiKeys.ADD_PARTITIONS_TO_TXN,
             ApiKeys.ADD_OFFSETS_TO_TXN,

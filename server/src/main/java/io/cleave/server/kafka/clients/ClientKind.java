@@ -28,6 +28,7 @@ public final class ClientKind {
             ApiKeys.FETCH,
             ApiKeys.JOIN_GROUP,
             ApiKeys.HEARTBEAT,
+            ApiKeys.CONSUMER_GROUP_HEARTBEAT,
             ApiKeys.OFFSET_COMMIT);
 
     volatile Client.Software software = Client.Software.UNNAMED;

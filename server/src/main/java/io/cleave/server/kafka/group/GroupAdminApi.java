@@ -34,8 +34,6 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** ListGroups, DescribeGroups and DeleteGroups. */
 record GroupAdminApi(GroupCalls calls, GroupShares shares) {
-    private static final String CLASSIC = "classic";
-
     /** Earlier versions describe a group that doesn't exist as a dead one. */
     private static final short FIRST_DESCRIBE_THAT_SAYS_NOT_FOUND = 6;
 
@@ -79,15 +77,17 @@ record GroupAdminApi(GroupCalls calls, GroupShares shares) {
         ListFilter states = new ListFilter(asked.statesFilter());
         ListFilter types = new ListFilter(asked.typesFilter());
         for (GroupResponse.Summary group : found.orElse(List.of())) {
+            String state = nameOf(group.state(), group.hasRoster());
+            String type = group.hasRoster() ? "consumer" : "classic";
             if (request.access().scope().permits(Permission.DESCRIBE_GROUP, group.id())
-                    && states.passes(nameOf(group.state()))
-                    && types.passes(CLASSIC)) {
+                    && states.passes(state)
+                    && types.passes(type)) {
                 response.groups()
                         .add(new ListedGroup()
                                 .setGroupId(group.id())
                                 .setProtocolType(group.protocolType())
-                                .setGroupState(nameOf(group.state()))
-                                .setGroupType(CLASSIC));
+                                .setGroupState(state)
+                                .setGroupType(type));
             }
         }
         return response;
@@ -127,7 +127,7 @@ record GroupAdminApi(GroupCalls calls, GroupShares shares) {
             return group;
         }
         boolean stable = found.state() == GroupState.STABLE;
-        group.setGroupState(nameOf(found.state()))
+        group.setGroupState(nameOf(found.state(), false))
                 .setProtocolType(found.protocolType())
                 .setProtocolData(stable ? found.protocol() : "");
         for (GroupResponse.Subscriber each : found.members()) {
@@ -164,10 +164,10 @@ record GroupAdminApi(GroupCalls calls, GroupShares shares) {
         });
     }
 
-    private static String nameOf(GroupState state) {
+    static String nameOf(GroupState state, boolean inConsumerProtocol) {
         return switch (state) {
             case EMPTY -> "Empty";
-            case PREPARING_REBALANCE -> "PreparingRebalance";
+            case PREPARING_REBALANCE -> inConsumerProtocol ? "Reconciling" : "PreparingRebalance";
             case COMPLETING_REBALANCE -> "CompletingRebalance";
             case STABLE -> "Stable";
         };

@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.group;
 
+import io.cleave.server.kafka.wire.Api;
 import io.cleave.core.group.GroupBroker;
 import io.cleave.core.table.Table;
 import io.cleave.server.kafka.common.TopicDirectory;
@@ -18,6 +19,8 @@ public final class GroupApis {
     private final MembershipApi membership;
     private final OffsetsApi offsets;
     private final GroupAdminApi admin;
+    private final ConsumerBeats beats;
+    private final ConsumerDescriptions descriptions;
     private final CommitPace pace = new CommitPace();
 
     /** Completes when every request so far has been put to the node. A commit first waits for its topics' owners. */
@@ -29,6 +32,7 @@ public final class GroupApis {
             GroupShares shares,
             GroupRelay relay,
             TopicDirectory directory,
+            Surveyor surveyor,
             Supplier<Table> tables,
             Executor thread) {
         this.thread = thread;
@@ -38,6 +42,8 @@ public final class GroupApis {
                 new UnlistedSubscriptions(() -> tables.get().unlistedPrefixes()));
         offsets = new OffsetsApi(calls, directory, new RepeatedCommits());
         admin = new GroupAdminApi(calls, shares);
+        beats = new ConsumerBeats(calls, surveyor);
+        descriptions = new ConsumerDescriptions(calls);
     }
 
     public void findCoordinator(KafkaRequest request) {
@@ -66,6 +72,26 @@ public final class GroupApis {
     public void heartbeat(KafkaRequest request) {
         pace.heartbeat();
         membership.heartbeat(request);
+    }
+
+    /** One that may give partitions up waits for the commits ahead of it, which would be refused afterwards. */
+    public void consumerHeartbeat(KafkaRequest request) {
+        if (!Api.HAS_CONSUMER_PROTOCOL) {
+            ConsumerBeats.refuseAsSwitchedOff(request);
+            return;
+        }
+        pace.heartbeat();
+        beats.read(request).ifPresent(beat -> {
+            if (beat.needsOrdering() || beat.owned() != null) {
+                inTurn(request, afterCatchingUp(request, () -> beats.serve(request, beat)));
+            } else {
+                beats.serve(request, beat);
+            }
+        });
+    }
+
+    public void describeConsumers(KafkaRequest request) {
+        costly(request, () -> descriptions.describe(request));
     }
 
     public void leave(KafkaRequest request) {

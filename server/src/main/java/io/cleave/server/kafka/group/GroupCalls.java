@@ -104,7 +104,7 @@ record GroupCalls(GroupBroker broker, GroupRelay relay, GroupRelay.Line line, Ex
             return;
         }
         int first = answers.size();
-        int atOnce = questions.get(first) instanceof GroupRequest.Describe ? DESCRIPTIONS_AT_ONCE : 1;
+        int atOnce = isDescribe(questions.get(first)) ? DESCRIPTIONS_AT_ONCE : 1;
         List<CompletableFuture<R>> coming = new ArrayList<>();
         for (GroupRequest<R> question : questions.subList(first, Math.min(questions.size(), first + atOnce))) {
             CompletableFuture<R> answer = new CompletableFuture<>();
@@ -131,7 +131,7 @@ record GroupCalls(GroupBroker broker, GroupRelay relay, GroupRelay.Line line, Ex
     /** Every request about a group passes here, and one of a new kind needs the stronger permission. */
     private <R> void coordinate(
             KafkaRequest request, GroupRequest<R> question, Supplier<ClientsChange<R>> asChange, Consumer<R> answer) {
-        boolean onlyLooks = question instanceof GroupRequest.Describe || question instanceof GroupRequest.FetchOffsets;
+        boolean onlyLooks = isDescribe(question) || question instanceof GroupRequest.FetchOffsets;
         IntConsumer written = chargeFor(request);
         if (!request.access().may(onlyLooks ? Permission.DESCRIBE_GROUP : Permission.USE_GROUP, question.groupId())) {
             answer.accept(question.failure(GroupError.GROUP_AUTHORIZATION_FAILED));
@@ -195,6 +195,10 @@ record GroupCalls(GroupBroker broker, GroupRelay relay, GroupRelay.Line line, Ex
                 answer.accept(result);
             }
         });
+    }
+
+    private static boolean isDescribe(GroupRequest<?> question) {
+        return question instanceof GroupRequest.Describe || question instanceof GroupRequest.DescribeConsumers;
     }
 
     /** A consumer that is closing may not wait for the answer. Its id is never used again, so a late leave does no harm. */

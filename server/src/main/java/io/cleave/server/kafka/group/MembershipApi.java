@@ -62,10 +62,8 @@ final class MembershipApi {
         JoinGroupRequestData asked = request.parse(new JoinGroupRequestData());
         Map<String, Bytes> offered = new LinkedHashMap<>();
         asked.protocols().forEach(protocol -> offered.putIfAbsent(protocol.name(), Bytes.wrap(protocol.metadata())));
-        String clientId = request.origin().clientId();
-        var client = new GroupMember.Client(
-                clientId.substring(0, Math.min(clientId.length(), MAX_CLIENT_ID_LENGTH)),
-                request.origin().host(),
+        var client = clientOf(
+                request,
                 asked.sessionTimeoutMs(),
                 asked.rebalanceTimeoutMs() < 0 ? asked.sessionTimeoutMs() : asked.rebalanceTimeoutMs());
         var join = new GroupRequest.Join(
@@ -81,6 +79,15 @@ final class MembershipApi {
                         request,
                         exist ? join.findingPartitionsUnread() : join,
                         joined -> joinResponse(joined, request.version())));
+    }
+
+    static GroupMember.Client clientOf(KafkaRequest request, int sessionTimeoutMs, int rebalanceTimeoutMs) {
+        String id = request.origin().clientId();
+        return new GroupMember.Client(
+                id.substring(0, Math.min(id.length(), MAX_CLIENT_ID_LENGTH)),
+                request.origin().host(),
+                sessionTimeoutMs,
+                rebalanceTimeoutMs);
     }
 
     private static JoinGroupResponseData joinResponse(GroupResponse.Joined joined, short version) {

@@ -58,6 +58,8 @@ public enum Api {
     LIST_GROUPS(ApiKeys.LIST_GROUPS, 0, 5, EVERY_NODE, CHANGES_NOTHING, OTHER, BY_SIZE, BY_NAME),
     DESCRIBE_GROUPS(ApiKeys.DESCRIBE_GROUPS, 0, 6, GROUP_OWNER, CHANGES_NOTHING, OTHER, BY_SIZE, BY_NAME),
     DELETE_GROUPS(ApiKeys.DELETE_GROUPS, 0, 2, GROUP_OWNER, CLAIM_AND_RING, GROUP_CHANGE, BY_SIZE, BY_NAME),
+    CONSUMER_GROUP_HEARTBEAT(ApiKeys.CONSUMER_GROUP_HEARTBEAT, 0, 1, GROUP_OWNER, CLAIM_AND_RING, GROUP_CHANGE, BY_PARTITIONS, BY_NAME),
+    CONSUMER_GROUP_DESCRIBE(ApiKeys.CONSUMER_GROUP_DESCRIBE, 0, 1, GROUP_OWNER, CHANGES_NOTHING, OTHER, BY_SIZE, BY_NAME),
     API_VERSIONS(ApiKeys.API_VERSIONS, 0, 5, RECEIVER, CHANGES_NOTHING, OTHER, BY_SIZE, ANY_TOKEN),
     CREATE_TOPICS(ApiKeys.CREATE_TOPICS, 2, 7, ANY_NODE, CLAIM_AND_TICKET, TOPIC_CHANGE, BY_SIZE, BY_NAME),
     CREATE_PARTITIONS(ApiKeys.CREATE_PARTITIONS, 0, 3, ANY_NODE, CLAIM_AND_LIFE, TOPIC_CHANGE, BY_SIZE, BY_NAME),
@@ -100,6 +102,13 @@ public enum Api {
     public static final boolean HAS_TRANSACTIONS =
             Boolean.getBoolean("cleave.transactions") || Boolean.parseBoolean(System.getenv("CLEAVE_TRANSACTIONS"));
 
+    /**
+     * Lets consumers use {@code group.protocol=consumer}, in which a rebalance stops only the partitions that move. It is off until
+     * it has passed what journal/consumer-protocol.md lists, and until then its stored bytes may change. To try it on a cluster
+     * that you can throw away, give every node and gateway -Dcleave.consumer.protocol=true.
+     */
+    public static final boolean HAS_CONSUMER_PROTOCOL = Boolean.getBoolean("cleave.consumer.protocol");
+
     /** Who serves a request. */
     public enum Target {
         /** Whichever process it reaches, even a gateway. */
@@ -132,6 +141,7 @@ public enum Api {
 
     private static final List<Api> ALL = Stream.of(values())
             .filter(api -> HAS_TRANSACTIONS || api.compareTo(ADD_PARTITIONS_TO_TXN) < 0)
+            .filter(api -> HAS_CONSUMER_PROTOCOL || api != CONSUMER_GROUP_DESCRIBE)
             .toList();
 
     /** Without it, Java's producer uses the old protocol. */

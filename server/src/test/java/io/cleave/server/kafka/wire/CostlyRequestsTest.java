@@ -1,5 +1,7 @@
 package io.cleave.server.kafka.wire;
 
+import java.util.concurrent.CompletableFuture;
+import io.cleave.server.kafka.group.Surveyor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.common.SystemClock;
@@ -400,6 +402,7 @@ class CostlyRequestsTest implements GroupBroker {
                 shares,
                 new GroupRelay(0, this, (to, message) -> {}, () -> Table.UNSEEDED),
                 directory,
+                new Surveyor(directory, query -> new CompletableFuture<>(), () -> Table.UNSEEDED, 1, 1),
                 () -> Table.UNSEEDED,
                 channel.eventLoop());
         ConnectionHandler handler = new ConnectionHandler() {

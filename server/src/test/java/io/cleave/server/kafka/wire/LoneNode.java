@@ -176,6 +176,7 @@ final class LoneNode implements ConnectionHandler, Clock {
                         null,
                         new GroupRelay(0, node, this::loopBack, () -> TABLE),
                         directory,
+                        null,
                         () -> TABLE,
                         thread),
                 thread);
