@@ -86,6 +86,13 @@ public final class Needs {
         return folder;
     }
 
+    /** Returns the path of a Python whose confluent-kafka has the consumer protocol, as Debian's hasn't. */
+    public static String newLibrdkafka() {
+        Path python = interop().resolve("target/librdkafka/bin/python");
+        need(Files.isExecutable(python), "needs micromamba on the PATH when interop/prepare is run");
+        return python.toString();
+    }
+
     private static void need(boolean met, String reason) {
         assumeTrue(met || System.getenv("CI") != null, reason);
     }

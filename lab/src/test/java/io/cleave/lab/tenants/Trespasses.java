@@ -1,5 +1,7 @@
 package io.cleave.lab.tenants;
 
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import io.cleave.lab.kafka.RawClient;
 import io.cleave.server.kafka.wire.Api;
 import java.util.List;
@@ -146,6 +148,8 @@ record Trespasses(String topic, Uuid id, String group, String ownGroup) {
                         .setProtocolType("consumer"));
             case SYNC_GROUP -> List.of(new SyncGroupRequestData().setGroupId(group));
             case HEARTBEAT -> List.of(new HeartbeatRequestData().setGroupId(group));
+            case CONSUMER_GROUP_HEARTBEAT -> List.of(consumerJoin(group, ownGroup), consumerJoin(ownGroup, topic));
+            case CONSUMER_GROUP_DESCRIBE -> List.of(new ConsumerGroupDescribeRequestData().setGroupIds(List.of(group)));
             case LEAVE_GROUP -> List.of(new LeaveGroupRequestData().setGroupId(group));
             case OFFSET_COMMIT -> List.of(commit(group, ownGroup), commit(ownGroup, topic));
             case OFFSET_FETCH -> List.of(committed(group, ownGroup), committed(ownGroup, topic));
@@ -185,6 +189,14 @@ record Trespasses(String topic, Uuid id, String group, String ownGroup) {
             case LIST_GROUPS, LIST_TRANSACTIONS -> List.of();
             default -> throw new AssertionError(api + " is open to limited tokens, so add a case for it here");
         };
+    }
+
+    private static ApiMessage consumerJoin(String group, String topic) {
+        return new ConsumerGroupHeartbeatRequestData()
+                .setGroupId(group)
+                .setMemberId("member")
+                .setRebalanceTimeoutMs(1000)
+                .setSubscribedTopicNames(List.of(topic));
     }
 
     static ProduceRequestData produce(String topic, int bytes) {
