@@ -99,6 +99,21 @@ final class AssignedGroup {
                 4 * Cluster.RECOVERY_BOUND);
     }
 
+    /** For topics that go on changing. */
+    void awaitCommits() {
+        int before = members.stream().mapToInt(AssignedMember::commits).sum();
+        cluster.await(
+                "group " + id + " commits",
+                () -> members.stream().mapToInt(AssignedMember::commits).sum() > before
+                        || members.stream().noneMatch(member -> topics.stream().anyMatch(member::wants)),
+                4 * Cluster.RECOVERY_BOUND);
+    }
+
+    /** Its members fall silent, and no answer counts any more. */
+    void stop() {
+        members.forEach(AssignedMember::stop);
+    }
+
     /** A pattern is a prefix here. Some findings are lost, late or partial. */
     void carryOut(NodeHost node, Survey survey) {
         var findings = new Survey.Findings(

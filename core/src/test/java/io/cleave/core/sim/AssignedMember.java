@@ -46,6 +46,7 @@ final class AssignedMember {
     private String pattern = "";
     private String id;
     private int epoch;
+    private boolean isStopped;
     private boolean isApplying;
     private boolean owesReport;
     private boolean owesEverything = true;
@@ -69,6 +70,11 @@ final class AssignedMember {
         return commits;
     }
 
+    void stop() {
+        isStopped = true;
+        link.reconnect();
+    }
+
     boolean wants(String topic) {
         return names.contains(topic) || (!pattern.isEmpty() && topic.startsWith(pattern));
     }
@@ -88,6 +94,9 @@ final class AssignedMember {
     }
 
     private void act() {
+        if (isStopped) {
+            return;
+        }
         if (epoch > 0 && world.chance(group.changeChance)) {
             change();
         } else if (!reading.isEmpty() && world.chance(0.2)) {
@@ -131,7 +140,7 @@ final class AssignedMember {
     }
 
     private void dropEverything() {
-        List.copyOf(reading.keySet()).forEach(this::stop);
+        List.copyOf(reading.keySet()).forEach(this::drop);
         told = Map.of();
         applied = Map.of();
         isApplying = false;
@@ -214,7 +223,7 @@ final class AssignedMember {
     private void apply(Map<OffsetKey, TopicId> next) {
         List.copyOf(reading.keySet()).stream()
                 .filter(key -> !reading.getOrDefault(key, new TopicId(0, 0)).equals(next.get(key)))
-                .forEach(this::stop);
+                .forEach(this::drop);
         // It can't find a topic by its id once that is deleted, or once it has ceased to subscribe to it.
         next.forEach((key, topic) -> {
             if (!reading.containsKey(key) && wants(key.topic()) && group.hasNotEnded(topic)) {
@@ -228,7 +237,7 @@ final class AssignedMember {
         applyIfDue();
     }
 
-    private void stop(OffsetKey key) {
+    private void drop(OffsetKey key) {
         reading.remove(key);
         group.stops(key);
         givenUp.add(new GivenUp(new Sender(id, instance, epoch), key));

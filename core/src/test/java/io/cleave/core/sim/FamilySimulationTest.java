@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * A carrier and a feed together with retention, reclaiming, limits of size, compaction, trims, deletions, late and repeated
- * declarations, full disks and accepted losses. {@link FamilyHistory} checks, and nothing may wait once the faults have ended.
+ * declarations, full disks, accepted losses and a group of the consumer protocol. {@link FamilyHistory} checks, and nothing may wait once the faults have ended.
  */
 class FamilySimulationTest {
     @Test
@@ -77,6 +77,8 @@ class FamilySimulationTest {
                     .map(PartitionRef::topic)
                     .toList();
             Operator operator = new Operator(cluster, names, world.between(500 * MS, 5 * SECOND));
+            AssignedGroup readers = new AssignedGroup(cluster, "readers", names.stream().distinct().toList(), 3);
+            readers.changeChance = 0.03;
             if (world.chance(0.5)) {
                 declare();
             }
@@ -94,6 +96,9 @@ class FamilySimulationTest {
             cluster.heal();
             world.runFor(6 * SECOND);
             awaitRest();
+            readers.changeChance = 0;
+            readers.awaitCommits();
+            readers.stop();
             if (world.chance(0.4)) {
                 loseALog();
             }

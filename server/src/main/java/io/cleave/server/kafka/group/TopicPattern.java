@@ -15,12 +15,18 @@ record TopicPattern(Pattern compiled, String prefix) {
     /** The library writes each counted repetition out, however large that gets. */
     private static final long MAX_SIZE = 20_000;
 
-    private static final Pattern COUNT = Pattern.compile("([)}?*+]?)\\{(?:\\d*,)?(\\d{1,9}),?\\}");
+    private static final Pattern COUNT = Pattern.compile("([)}?*+E]?)\\{(?:\\d*,)?(\\d{1,9}),?\\}");
 
     /** librdkafka puts each pattern in brackets. */
     private static final Pattern ONE_GROUP = Pattern.compile("\\(([^()?][^()]*)\\)");
 
-    private static final Pattern LITERAL_START = Pattern.compile("\\^?((?:[\\w-]|\\\\[.-])*)(.?)");
+    private static final Pattern LITERAL_START = Pattern.compile("\\^?((?:[\\w-]|\\\\[.-])*)");
+
+    /** One that surely is a group, so that a choice inside it leaves the start alone. Any other choice gives no prefix. */
+    private static final Pattern INNERMOST_GROUP = Pattern.compile("\\([\\w|-]*\\)");
+
+    /** A repetition reaches back over flags and an empty quotation. */
+    private static final Pattern MAY_MAKE_OPTIONAL = Pattern.compile("\\+*(?:[?*{]|\\(\\?|\\\\Q)");
 
     /** @throws PatternSyntaxException also if it is too large */
     static TopicPattern of(String text) {
@@ -49,12 +55,14 @@ record TopicPattern(Pattern compiled, String prefix) {
         Matcher bracketed = ONE_GROUP.matcher(text);
         String inner = bracketed.matches() ? bracketed.group(1) : text;
         Matcher start = LITERAL_START.matcher(inner);
-        if (inner.contains("|") || !start.lookingAt()) {
+        boolean hidesBrackets = inner.contains("[") || inner.contains("\\Q") || inner.contains("\\(");
+        String outsideGroups = hidesBrackets ? inner : INNERMOST_GROUP.matcher(inner).replaceAll("");
+        if (outsideGroups.contains("|") || !start.lookingAt()) {
             return "";
         }
         String literal = start.group(1).replace("\\", "");
-        // What follows may make the last character optional, even if it seems to be an empty group or quotation.
-        boolean isLastSure = !start.group(2).matches("[?*{(\\\\]") || inner.startsWith("\\d", start.start(2));
-        return isLastSure || literal.isEmpty() ? literal : literal.substring(0, literal.length() - 1);
+        boolean mayLackLast = !literal.isEmpty()
+                && MAY_MAKE_OPTIONAL.matcher(inner.substring(start.end())).lookingAt();
+        return mayLackLast ? literal.substring(0, literal.length() - 1) : literal;
     }
 }
