@@ -42,7 +42,8 @@ final class GroupLagMapper {
             proto.addGroupsBuilder()
                     .setId(group.id())
                     .setState(toProto(group.state()))
-                    .setProtocolType(group.protocolType()).setHasRoster(group.hasRoster())
+                    .setProtocolType(group.protocolType())
+                    .setHasRoster(group.hasRoster())
                     .setMembers(group.members());
         }
         return proto.build();
@@ -52,7 +53,11 @@ final class GroupLagMapper {
         List<Summary> groups = Format.map(
                 proto.getGroupsList(),
                 group -> new Summary(
-                        group.getId(), fromProto(group.getState()), group.getProtocolType(), group.getMembers(), group.getHasRoster()));
+                        group.getId(),
+                        fromProto(group.getState()),
+                        group.getProtocolType(),
+                        group.getMembers(),
+                        group.getHasRoster()));
         return new Directory.GroupsListed(
                 proto.getId(), groups, Format.map(proto.getLeftList(), RingMapper::fromProto));
     }

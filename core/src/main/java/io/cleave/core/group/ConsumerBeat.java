@@ -66,6 +66,7 @@ public record ConsumerBeat(
 
     Subscription appliedTo(Subscription earlier) {
         String wanted = pattern == null ? earlier.pattern() : pattern;
-        return new Subscription(names == null ? earlier.names() : names, wanted, wanted.isEmpty() ? List.of() : readable);
+        return new Subscription(
+                names == null ? earlier.names() : names, wanted, wanted.isEmpty() ? List.of() : readable);
     }
 }

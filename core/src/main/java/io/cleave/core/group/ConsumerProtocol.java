@@ -343,7 +343,10 @@ final class ConsumerProtocol implements Membership {
     private void rebalance() {
         reconciler.outdate();
         if (group.state() != GroupState.PREPARING_REBALANCE) {
-            enter(GroupState.PREPARING_REBALANCE, group.phase().generation(), electAssignor().label());
+            enter(
+                    GroupState.PREPARING_REBALANCE,
+                    group.phase().generation(),
+                    electAssignor().label());
         }
     }
 

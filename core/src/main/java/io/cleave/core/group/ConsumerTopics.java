@@ -1,12 +1,12 @@
 package io.cleave.core.group;
 
-import io.cleave.core.topic.TopicInfo;
-import java.util.Map;
-import java.util.List;
-import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.ByteReader;
+import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.MalformedException;
+import io.cleave.core.topic.TopicInfo;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 

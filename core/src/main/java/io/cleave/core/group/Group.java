@@ -1,12 +1,12 @@
 package io.cleave.core.group;
 
-import io.cleave.core.group.roster.Roster;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.group.GroupChange.Age;
 import io.cleave.core.group.GroupChange.Enter;
 import io.cleave.core.group.GroupChange.PutMember;
 import io.cleave.core.group.GroupChange.PutOffset;
+import io.cleave.core.group.roster.Roster;
 import io.cleave.core.ordering.ChangeRecord;
 import io.cleave.core.ring.ItemFlags;
 import io.cleave.core.ring.RingItem;
@@ -30,7 +30,8 @@ public final class Group implements RingItem {
     static final int FULL_BYTES = MAX_BYTES - (256 << 10);
 
     /** A group with any other flag is refused. */
-    public static final int KNOWN_FLAGS = ItemFlags.DELETED | ItemFlags.HAS_CHANGES | ItemFlags.HAS_TRANSACTIONS | ItemFlags.HAS_ROSTER;
+    public static final int KNOWN_FLAGS =
+            ItemFlags.DELETED | ItemFlags.HAS_CHANGES | ItemFlags.HAS_TRANSACTIONS | ItemFlags.HAS_ROSTER;
 
     /** With the 8-byte references that ZGC uses, and with what its coordinator keeps beside it. */
     private static final int BASE_HEAP_BYTES = 1024;
@@ -250,7 +251,8 @@ public final class Group implements RingItem {
     /** Whether the sender is a member, under the instance that it names. */
     GroupError identify(GroupRequest.Sender sender) {
         GroupMember member = member(sender.memberId());
-        if (member != null && (sender.instanceId().isEmpty() || sender.instanceId().equals(member.instanceId()))) {
+        if (member != null
+                && (sender.instanceId().isEmpty() || sender.instanceId().equals(member.instanceId()))) {
             return GroupError.NONE;
         }
         return staticMember(sender.instanceId()) == null ? GroupError.UNKNOWN_MEMBER_ID : GroupError.FENCED_INSTANCE_ID;

@@ -1,9 +1,9 @@
 package io.cleave.core.group;
 
-import io.cleave.core.group.roster.RosterChange;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.MalformedException;
+import io.cleave.core.group.roster.RosterChange;
 import io.cleave.core.ordering.Entry;
 import io.cleave.core.ring.TransactionRef;
 import io.cleave.core.table.FormatLevel;

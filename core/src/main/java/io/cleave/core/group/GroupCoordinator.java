@@ -1,6 +1,5 @@
 package io.cleave.core.group;
 
-import org.jspecify.annotations.Nullable;
 import io.cleave.core.group.GroupResponse.Description;
 import io.cleave.core.group.GroupResponse.Subscriber;
 import io.cleave.core.ordering.Tenure;
@@ -10,6 +9,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides everything about one group, for as long as one node serves it without a break. What it keeps beside the

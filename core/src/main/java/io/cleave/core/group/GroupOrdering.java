@@ -1,6 +1,5 @@
 package io.cleave.core.group;
 
-import java.util.function.Predicate;
 import io.cleave.core.group.GroupChange.PutOffset;
 import io.cleave.core.group.GroupChange.RemoveOffset;
 import io.cleave.core.group.GroupRequest.Sender;
@@ -20,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,11 @@ final class GroupOrdering {
     private final Tenure tenure;
     private final Predicate<GroupRequest.CommitOffsets> passesFence;
 
-    GroupOrdering(GroupEditor editor, ClientsChange<?> asked, Tenure tenure, Predicate<GroupRequest.CommitOffsets> passesFence) {
+    GroupOrdering(
+            GroupEditor editor,
+            ClientsChange<?> asked,
+            Tenure tenure,
+            Predicate<GroupRequest.CommitOffsets> passesFence) {
         this.passesFence = passesFence;
         this.editor = editor;
         this.asked = asked;
@@ -269,7 +273,8 @@ final class GroupOrdering {
         GroupMember own = group.member(memberId);
         GroupMember earlier = own == null ? group.staticMember(sender.instanceId()) : own;
         if (earlier != null
-                && ruleFor(earlier.id(), Tenure.NEVER).isLate(change, own == null ? Effect.DESTROYS : Effect.OVERWRITES)) {
+                && ruleFor(earlier.id(), Tenure.NEVER)
+                        .isLate(change, own == null ? Effect.DESTROYS : Effect.OVERWRITES)) {
             return false;
         }
         serve.run();

@@ -1,7 +1,6 @@
 package io.cleave.core.group;
 
 import io.cleave.core.group.GroupResponse.ConsumerDescription;
-import io.cleave.core.table.FormatLevel;
 import io.cleave.core.group.GroupResponse.Description;
 import io.cleave.core.group.GroupResponse.Fetched;
 import io.cleave.core.group.GroupResponse.Joined;
@@ -9,6 +8,7 @@ import io.cleave.core.group.GroupResponse.Left;
 import io.cleave.core.group.GroupResponse.OffsetsDeleted;
 import io.cleave.core.group.GroupResponse.Synced;
 import io.cleave.core.ring.ProducerTransaction;
+import io.cleave.core.table.FormatLevel;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -245,7 +245,10 @@ public interface GroupRequest<R> {
 
         @Override
         public void serve(GroupCoordinator coordinator, Consumer<ConsumerDescription> answer) {
-            answer.accept(coordinator.group().hasRoster() ? coordinator.consumers().views().describe() : failure(GroupError.GROUP_ID_NOT_FOUND));
+            answer.accept(
+                    coordinator.group().hasRoster()
+                            ? coordinator.consumers().views().describe()
+                            : failure(GroupError.GROUP_ID_NOT_FOUND));
         }
     }
 

@@ -1,7 +1,7 @@
 package io.cleave.core.group;
 
-import io.cleave.core.topic.TopicInfo;
 import io.cleave.core.group.roster.Subscription;
+import io.cleave.core.topic.TopicInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

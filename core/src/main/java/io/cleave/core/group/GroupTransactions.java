@@ -1,6 +1,5 @@
 package io.cleave.core.group;
 
-import java.util.function.Supplier;
 import io.cleave.core.group.GroupChange.PutOffset;
 import io.cleave.core.group.GroupRequest.CommitInTransaction;
 import io.cleave.core.group.GroupRequest.FetchOffsets;
@@ -13,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One group's part in transactions: it takes their offsets, ends them, and has fetches wait for them. */
@@ -81,7 +81,8 @@ final class GroupTransactions {
                 && (sender.instanceId().isEmpty() || group.state() == GroupState.EMPTY)) {
             return GroupError.NONE;
         }
-        GroupError error = editor.exists ? membership.get().checkCommitter(sender, keys) : GroupError.ILLEGAL_GENERATION;
+        GroupError error =
+                editor.exists ? membership.get().checkCommitter(sender, keys) : GroupError.ILLEGAL_GENERATION;
         // Producers know only the classic protocol's errors.
         return error == GroupError.STALE_MEMBER_EPOCH ? GroupError.ILLEGAL_GENERATION : error;
     }

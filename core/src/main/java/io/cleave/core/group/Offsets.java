@@ -1,6 +1,5 @@
 package io.cleave.core.group;
 
-import java.util.function.Supplier;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.group.GroupChange.Age;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Commits, fetches, deletes and expires one group's offsets. */

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -161,8 +160,9 @@ final class TopicWatch {
             return true;
         }
         int bytes = SharedTopic.storedBytes(name, found.partitions());
-        int bytesBefore =
-                shared == null ? 0 : SharedTopic.storedBytes(name, shared.slots().size());
+        int bytesBefore = shared == null
+                ? 0
+                : SharedTopic.storedBytes(name, shared.slots().size());
         return editor.hasRoomFor(bytes - bytesBefore)
                 && apply(PutTopic.of(name, found.life(), found.partitions()), bytes);
     }

@@ -193,7 +193,9 @@ class ConsumerProtocolTest {
 
     @Test
     void aGroupTakesTensOfThousandsOfTopicsAndSaysWhenItIsFull() {
-        IntStream.range(0, 30_000).mapToObj(i -> "topic-" + (100_000 + i)).forEach(name -> topics.put(name, new TopicInfo(name, 1, 1)));
+        IntStream.range(0, 30_000)
+                .mapToObj(i -> "topic-" + (100_000 + i))
+                .forEach(name -> topics.put(name, new TopicInfo(name, 1, 1)));
         Member first = new Member("first", "");
         Member second = settled(new Member("second", ""), first);
         assertThat(List.of(first.partitions().size(), second.partitions().size()))
@@ -239,7 +241,12 @@ class ConsumerProtocolTest {
                 Set<String> missing = new HashSet<>(areOwnersSilent ? List.of() : names);
                 missing.removeAll(topics.keySet());
                 ask(new Survey.Findings(
-                        ID, answer.survey().ticket(), areOwnersSilent ? Map.of() : topics, missing, Map.of(), Set.of()));
+                        ID,
+                        answer.survey().ticket(),
+                        areOwnersSilent ? Map.of() : topics,
+                        missing,
+                        Map.of(),
+                        Set.of()));
             }
             return answer.error();
         }

@@ -116,8 +116,8 @@ final class AssignedGroup {
 
     /** A pattern is a prefix here. Some findings are lost, late or partial. */
     void carryOut(NodeHost node, Survey survey) {
-        var findings = new Survey.Findings(
-                id, survey.ticket(), new HashMap<>(), new HashSet<>(), new HashMap<>(), Set.of());
+        var findings =
+                new Survey.Findings(id, survey.ticket(), new HashMap<>(), new HashSet<>(), new HashMap<>(), Set.of());
         InsistentClient client = new InsistentClient(cluster);
         List<TopicId> earlier = List.copyOf(lives);
         boolean isPartial = cluster.nemesis.isAtWork() && world.chance(0.2);
@@ -134,11 +134,13 @@ final class AssignedGroup {
                     match(survey, findings);
                 }
                 node.coordinate(0, findings, error -> {});
-                world.after(world.between(World.MS, 8 * World.SECOND), () -> cluster.hostOf(cluster.store
-                                .table()
-                                .partitionOf(GroupIds.hash(id))
-                                .owner())
-                        .coordinate(0, findings, error -> {}));
+                world.after(
+                        world.between(World.MS, 8 * World.SECOND),
+                        () -> cluster.hostOf(cluster.store
+                                        .table()
+                                        .partitionOf(GroupIds.hash(id))
+                                        .owner())
+                                .coordinate(0, findings, error -> {}));
             }
         }));
     }

@@ -2,7 +2,6 @@ package io.cleave.core.sim;
 
 import static io.cleave.core.sim.World.MS;
 
-import io.cleave.core.node.state.Broker;
 import io.cleave.core.group.ClientsChange;
 import io.cleave.core.group.CommittedOffset;
 import io.cleave.core.group.ConsumerBeat;
@@ -12,6 +11,7 @@ import io.cleave.core.group.GroupMember;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.group.GroupRequest.Sender;
 import io.cleave.core.group.OffsetKey;
+import io.cleave.core.node.state.Broker;
 import io.cleave.core.ring.TopicId;
 import io.cleave.core.topic.TopicInfo;
 import java.util.ArrayList;

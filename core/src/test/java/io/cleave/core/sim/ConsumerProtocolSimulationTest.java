@@ -81,8 +81,8 @@ class ConsumerProtocolSimulationTest {
         Cluster cluster = group.cluster;
         List<ConsumerDescription> seen = new ArrayList<>();
         while (seen.stream()
-                .noneMatch(each -> each.state() == GroupState.STABLE
-                        && each.members().size() == group.members.size())) {
+                .noneMatch(each ->
+                        each.state() == GroupState.STABLE && each.members().size() == group.members.size())) {
             group.awaitWork();
             cluster.hostOf(cluster.store
                             .table()

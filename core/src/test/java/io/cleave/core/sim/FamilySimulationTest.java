@@ -77,7 +77,8 @@ class FamilySimulationTest {
                     .map(PartitionRef::topic)
                     .toList();
             Operator operator = new Operator(cluster, names, world.between(500 * MS, 5 * SECOND));
-            AssignedGroup readers = new AssignedGroup(cluster, "readers", names.stream().distinct().toList(), 3);
+            AssignedGroup readers = new AssignedGroup(
+                    cluster, "readers", names.stream().distinct().toList(), 3);
             readers.changeChance = 0.03;
             if (world.chance(0.5)) {
                 declare();

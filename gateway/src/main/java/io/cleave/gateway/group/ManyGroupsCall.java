@@ -1,7 +1,5 @@
 package io.cleave.gateway.group;
 
-import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
-import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import io.cleave.core.group.GroupIds;
 import io.cleave.core.ring.TransactionalIds;
 import io.cleave.gateway.forward.Call;
@@ -18,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;
@@ -81,9 +81,12 @@ final class ManyGroupsCall<R> implements Call<String> {
                 GroupRouter.PROMPT,
                 new Shape<ConsumerGroupDescribeResponseData.DescribedGroup>(
                         ids -> new ConsumerGroupDescribeRequestData().setGroupIds(ids),
-                        raw -> raw.parse(new ConsumerGroupDescribeResponseData()).groups(),
+                        raw -> raw.parse(new ConsumerGroupDescribeResponseData())
+                                .groups(),
                         group -> group.errorCode(),
-                        id -> new ConsumerGroupDescribeResponseData.DescribedGroup().setGroupId(id).setErrorCode(NOT_AVAILABLE),
+                        id -> new ConsumerGroupDescribeResponseData.DescribedGroup()
+                                .setGroupId(id)
+                                .setErrorCode(NOT_AVAILABLE),
                         groups -> new ConsumerGroupDescribeResponseData().setGroups(groups)));
     }
 

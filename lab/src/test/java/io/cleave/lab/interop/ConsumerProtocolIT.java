@@ -90,11 +90,15 @@ class ConsumerProtocolIT {
                             .run(gateway, "--describe --members --verbose --group " + matching.id)
                             .output())
                     .containsPattern("(?s)(rdkafka.*" + ORDERS + ":\\d,\\d.*){2}");
-            assertThat(KafkaTool.CONSUMER_GROUPS.run(nodes, "--list --type --state").output())
+            assertThat(KafkaTool.CONSUMER_GROUPS
+                            .run(nodes, "--list --type --state")
+                            .output())
                     .containsPattern(named.id + " +Consumer +Stable");
 
             create(admin, REFUNDS, 3);
-            admin.createPartitions(Map.of(ORDERS, NewPartitions.increaseTo(9))).all().get();
+            admin.createPartitions(Map.of(ORDERS, NewPartitions.increaseTo(9)))
+                    .all()
+                    .get();
             groups.forEach(group -> group.awaitEvenShares(12));
             admin.deleteTopics(List.of(REFUNDS)).all().get();
             for (WatchedGroup group : groups) {
@@ -156,7 +160,9 @@ class ConsumerProtocolIT {
     }
 
     private static void create(Admin admin, String topic, int partitions) throws Exception {
-        admin.createTopics(List.of(new NewTopic(topic, partitions, (short) 3))).all().get();
+        admin.createTopics(List.of(new NewTopic(topic, partitions, (short) 3)))
+                .all()
+                .get();
     }
 
     /** So close to the topic's first partition that no split parts them. */

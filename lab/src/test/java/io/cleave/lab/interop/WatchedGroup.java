@@ -121,11 +121,16 @@ final class WatchedGroup implements AutoCloseable {
 
     private void runJava(String name, String servers, AtomicBoolean leaves) {
         Map<String, Object> settings = Map.of(
-                "bootstrap.servers", servers,
-                "group.id", id,
-                "group.protocol", "consumer",
-                "auto.offset.reset", "earliest",
-                "allow.auto.create.topics", false);
+                "bootstrap.servers",
+                servers,
+                "group.id",
+                id,
+                "group.protocol",
+                "consumer",
+                "auto.offset.reset",
+                "earliest",
+                "allow.auto.create.topics",
+                false);
         ConsumerRebalanceListener listener = new ConsumerRebalanceListener() {
             @Override
             public void onPartitionsAssigned(Collection<TopicPartition> partitions) {

@@ -1,6 +1,5 @@
 package io.cleave.server.kafka;
 
-import io.cleave.server.kafka.group.Surveyor;
 import io.cleave.common.SystemClock;
 import io.cleave.core.group.GroupBroker;
 import io.cleave.core.log.Logs;
@@ -35,6 +34,7 @@ import io.cleave.server.kafka.fetch.LowWatermarks;
 import io.cleave.server.kafka.fetch.Watches;
 import io.cleave.server.kafka.group.GroupApis;
 import io.cleave.server.kafka.group.GroupRelay;
+import io.cleave.server.kafka.group.Surveyor;
 import io.cleave.server.kafka.home.HomeNodes;
 import io.cleave.server.kafka.home.InnerAddresses;
 import io.cleave.server.kafka.home.InnerGatewayFactory;

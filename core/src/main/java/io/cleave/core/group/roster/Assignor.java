@@ -33,8 +33,8 @@ public enum Assignor {
                         .max()
                         .orElse(0);
                 List<Seat> readers = subscriptions.stream()
-                        .flatMap(each -> seats.getOrDefault(each, List.of()).stream()
-                                .limit(most))
+                        .flatMap(each ->
+                                seats.getOrDefault(each, List.of()).stream().limit(most))
                         .sorted(Comparator.comparingInt(Seat::number))
                         .toList();
                 for (SharedTopic topic : alike) {

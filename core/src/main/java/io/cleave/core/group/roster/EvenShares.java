@@ -106,8 +106,8 @@ final class EvenShares {
         // A member gives from the end: first what it doesn't hold yet, and then a part of each topic.
         shares.forEach((member, share) -> share.sort(
                 Comparator.<Slot, Boolean>comparing(slot -> slot.hold().seat() != member.seat)
-                        .thenComparingDouble(
-                                slot -> (slot.index() + 0.5) / slot.topic().slots().size())));
+                        .thenComparingDouble(slot ->
+                                (slot.index() + 0.5) / slot.topic().slots().size())));
         PriorityQueue<Member> givers = new PriorityQueue<>(BY_LOAD.reversed());
         givers.addAll(shares.keySet());
         boolean hasMoved = false;

@@ -108,7 +108,8 @@ public final class GroupRequestHandler {
                                         group.name(),
                                         group.state(),
                                         group.protocolType(),
-                                        group.members().size(), group.hasRoster()))
+                                        group.members().size(),
+                                        group.hasRoster()))
                                 .toList(),
                         served),
                 answer);

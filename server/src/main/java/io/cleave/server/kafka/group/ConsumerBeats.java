@@ -3,6 +3,7 @@ package io.cleave.server.kafka.group;
 import static io.cleave.server.kafka.group.GroupCalls.codeOf;
 
 import com.google.re2j.PatternSyntaxException;
+import io.cleave.core.Bugs;
 import io.cleave.core.access.Permission;
 import io.cleave.core.group.ConsumerBeat;
 import io.cleave.core.group.GroupError;
@@ -13,7 +14,6 @@ import io.cleave.core.ring.TopicNames;
 import io.cleave.server.kafka.common.Entries;
 import io.cleave.server.kafka.common.TopicIds;
 import io.cleave.server.kafka.wire.KafkaRequest;
-import io.cleave.core.Bugs;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +52,8 @@ public final class ConsumerBeats {
 
     /** librdkafka waits in silence for a broker that doesn't offer the request, but reports this. */
     public static void refuseAsSwitchedOff(KafkaRequest request) {
-        request.answer(refusal(Errors.UNSUPPORTED_VERSION, "Cleave has only the classic protocol: leave group.protocol unset"));
+        request.answer(refusal(
+                Errors.UNSUPPORTED_VERSION, "Cleave has only the classic protocol: leave group.protocol unset"));
     }
 
     /** Answers a request that is wrong in itself, and returns any other. */
@@ -110,16 +111,20 @@ public final class ConsumerBeats {
             return refusal(Errors.GROUP_AUTHORIZATION_FAILED, null);
         }
         if (!isId(asked.memberId()) || (asked.instanceId() != null && !isId(asked.instanceId()))) {
-            return refusal(Errors.INVALID_REQUEST, "a member's and an instance's id must have 1 to " + MAX_ID_LENGTH + " characters");
+            return refusal(
+                    Errors.INVALID_REQUEST,
+                    "a member's and an instance's id must have 1 to " + MAX_ID_LENGTH + " characters");
         }
         if (asked.memberEpoch() < ConsumerBeat.LEAVE_FOR_A_WHILE
                 || (asked.memberEpoch() == ConsumerBeat.JOIN && asked.rebalanceTimeoutMs() < 0)) {
-            return refusal(Errors.INVALID_REQUEST, "a member needs an epoch from -2 up, and a rebalance timeout to join");
+            return refusal(
+                    Errors.INVALID_REQUEST, "a member needs an epoch from -2 up, and a rebalance timeout to join");
         }
         if (asked.memberEpoch() < ConsumerBeat.JOIN) {
             return null;
         }
-        if (asked.serverAssignor() != null && Assignor.named(asked.serverAssignor()).isEmpty()) {
+        if (asked.serverAssignor() != null
+                && Assignor.named(asked.serverAssignor()).isEmpty()) {
             return refusal(Errors.UNSUPPORTED_ASSIGNOR, "group.remote.assignor must be uniform or range");
         }
         if (asked.subscribedTopicNames() != null
@@ -180,6 +185,8 @@ public final class ConsumerBeats {
     }
 
     private static ConsumerGroupHeartbeatResponseData refusal(Errors error, @Nullable String message) {
-        return new ConsumerGroupHeartbeatResponseData().setErrorCode(error.code()).setErrorMessage(message);
+        return new ConsumerGroupHeartbeatResponseData()
+                .setErrorCode(error.code())
+                .setErrorMessage(message);
     }
 }

@@ -100,7 +100,9 @@ record GroupAdminApi(GroupCalls calls, GroupShares shares) {
         calls.askEach(
                 request,
                 ids.stream().map(GroupRequest.Describe::new).toList(),
-                (id, own) -> request.hasLostItsClient() ? CompletableFuture.completedFuture(own) : calls.orFromOwner(request, new GroupRequest.Describe(id), own),
+                (id, own) -> request.hasLostItsClient()
+                        ? CompletableFuture.completedFuture(own)
+                        : calls.orFromOwner(request, new GroupRequest.Describe(id), own),
                 found -> {
                     DescribeGroupsResponseData response = new DescribeGroupsResponseData();
                     for (int i = 0; i < ids.size(); i++) {

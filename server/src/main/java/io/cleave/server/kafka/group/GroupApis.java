@@ -1,9 +1,9 @@
 package io.cleave.server.kafka.group;
 
-import io.cleave.server.kafka.wire.Api;
 import io.cleave.core.group.GroupBroker;
 import io.cleave.core.table.Table;
 import io.cleave.server.kafka.common.TopicDirectory;
+import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.RepeatedCommits;
 import io.cleave.server.listing.GroupShares;
@@ -38,7 +38,9 @@ public final class GroupApis {
         this.thread = thread;
         this.tables = tables;
         GroupCalls calls = new GroupCalls(broker, relay, relay.newLine(), thread);
-        membership = new MembershipApi(calls, new UnreadPartitions(calls, directory),
+        membership = new MembershipApi(
+                calls,
+                new UnreadPartitions(calls, directory),
                 new UnlistedSubscriptions(() -> tables.get().unlistedPrefixes()));
         offsets = new OffsetsApi(calls, directory, new RepeatedCommits());
         admin = new GroupAdminApi(calls, shares);

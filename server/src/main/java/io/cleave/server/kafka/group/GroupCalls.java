@@ -172,8 +172,9 @@ record GroupCalls(GroupBroker broker, GroupRelay relay, GroupRelay.Line line, Ex
                 || question instanceof GroupRequest.DeleteOffsets
                 || question instanceof GroupRequest.Delete;
         long ring = request.lateness().senderRing();
-        boolean mayBeRelayed =
-                ring == Broker.NO_RING && request.client().keepsItsFirstCoordinator() && PassedRequests.isAdminsChange(question);
+        boolean mayBeRelayed = ring == Broker.NO_RING
+                && request.client().keepsItsFirstCoordinator()
+                && PassedRequests.isAdminsChange(question);
         if (!mayBeRelayed && (!concernsOffsets || ring == Broker.NO_RING)) {
             broker.change(ring, change, (bytes, changesGroup) -> written.accept(bytes), answer);
             return;
@@ -187,7 +188,9 @@ record GroupCalls(GroupBroker broker, GroupRelay relay, GroupRelay.Line line, Ex
             boolean isElsewhere = result.equals(Optional.of(question.failure(GroupError.NOT_COORDINATOR)));
             if (isElsewhere && mayBeRelayed && !isInLog.get()) {
                 request.on(thread, () -> {
-                    var unused = relay.passChange(request, change, line).thenAccept(answer).exceptionally(request::fail);
+                    var unused = relay.passChange(request, change, line)
+                            .thenAccept(answer)
+                            .exceptionally(request::fail);
                 });
             } else if (isElsewhere && !mayBeRelayed && isInLog.get()) {
                 request.hangUp("this node was deposed before it knew whether the change was stored");

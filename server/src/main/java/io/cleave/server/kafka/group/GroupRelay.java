@@ -89,7 +89,8 @@ public final class GroupRelay {
             PassedRequests.requestIn(message)
                     .filter(request -> GroupIds.isLegal(request.groupId()))
                     .ifPresent(request -> broker.coordinate(
-                            request, result -> network.send(from, PassedRequests.answerTo(message, result, allowance))));
+                            request,
+                            result -> network.send(from, PassedRequests.answerTo(message, result, allowance))));
         }
     }
 
@@ -174,7 +175,8 @@ public final class GroupRelay {
                 });
     }
 
-    private CompletableFuture<Optional<ChangeAnswer>> askToChange(ClientsChange<?> change, Line line, OwnerClock clock) {
+    private CompletableFuture<Optional<ChangeAnswer>> askToChange(
+            ClientsChange<?> change, Line line, OwnerClock clock) {
         Table table = tables.get();
         Member sender = table.member(self);
         Member owner = ownerOf(change.request());

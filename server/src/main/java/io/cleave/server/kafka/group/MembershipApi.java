@@ -1,7 +1,5 @@
 package io.cleave.server.kafka.group;
 
-import org.apache.kafka.common.protocol.ApiMessage;
-import java.util.function.Function;
 import static io.cleave.server.kafka.group.GroupCalls.codeOf;
 import static io.cleave.server.kafka.group.GroupCalls.orEmpty;
 import static io.cleave.server.kafka.group.GroupCalls.orNull;
@@ -19,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -30,6 +29,7 @@ import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupResponseData.MemberResponse;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 
 /** JoinGroup, SyncGroup, Heartbeat and LeaveGroup. */
@@ -158,7 +158,10 @@ final class MembershipApi {
                         .toList(),
                 leavers.stream().anyMatch(each -> GroupRequest.Leave.AFTER_A_FAULT.equals(each.reason())));
         if (request.version() == RELAYED_LEAVE) {
-            calls.askAnywhere(request, leave, left -> new LeaveGroupResponseData().setErrorCode(codeOf(PassedRequests.errorOfOne(left))));
+            calls.askAnywhere(
+                    request,
+                    leave,
+                    left -> new LeaveGroupResponseData().setErrorCode(codeOf(PassedRequests.errorOfOne(left))));
             return;
         }
         calls.ask(request, leave, left -> {

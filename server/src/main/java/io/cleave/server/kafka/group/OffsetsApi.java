@@ -167,7 +167,8 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits re
 
     /** After a lost connection librdkafka's consumer looks for its coordinator and asks again, and its admin client reports an error. */
     private void fetchFromOwner(KafkaRequest request, GroupRequest.FetchOffsets question) {
-        var unused = calls.relay().pass(question, bytes -> {})
+        var unused = calls.relay()
+                .pass(question, bytes -> {})
                 .thenAccept(fetched -> request.on(calls.thread(), () -> {
                     if (fetched.error() == GroupError.NONE || !request.client().refetchesOffsetsOnlyAfterHangUp()) {
                         answerFetch(request, question.keys(), fetched);

@@ -56,7 +56,8 @@ record TopicPattern(Pattern compiled, String prefix) {
         String inner = bracketed.matches() ? bracketed.group(1) : text;
         Matcher start = LITERAL_START.matcher(inner);
         boolean hidesBrackets = inner.contains("[") || inner.contains("\\Q") || inner.contains("\\(");
-        String outsideGroups = hidesBrackets ? inner : INNERMOST_GROUP.matcher(inner).replaceAll("");
+        String outsideGroups =
+                hidesBrackets ? inner : INNERMOST_GROUP.matcher(inner).replaceAll("");
         if (outsideGroups.contains("|") || !start.lookingAt()) {
             return "";
         }

@@ -115,7 +115,8 @@ public final class Sender {
         if (gatewayClient != null && takesTurns) {
             all.replaceOlder(this, gatewayClient.id);
         }
-        if (gatewayClient != null && (request.api() == Api.JOIN_GROUP || request.api() == Api.CONSUMER_GROUP_HEARTBEAT)) {
+        if (gatewayClient != null
+                && (request.api() == Api.JOIN_GROUP || request.api() == Api.CONSUMER_GROUP_HEARTBEAT)) {
             gatewayClient.name(request);
         }
         request.lateness().orderBy(new Claim(request.api(), attemptBy(client), ring, takesTurns));

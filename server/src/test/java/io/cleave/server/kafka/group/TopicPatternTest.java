@@ -33,7 +33,8 @@ class TopicPatternTest {
     void everyMatchHasThePrefix() {
         Random random = new Random(1);
         List<String> parts = List.of(
-                "a", "a", "b", "b", "\\.", ".", "?", "*", "+", "{0}", "{0,1}", "(", ")", "|", "^", "(?i)", "\\Q\\E", "\\d", "[(]", "[)]", "\\(", "\\)");
+                "a", "a", "b", "b", "\\.", ".", "?", "*", "+", "{0}", "{0,1}", "(", ")", "|", "^", "(?i)", "\\Q\\E",
+                "\\d", "[(]", "[)]", "\\(", "\\)");
         List<String> names = List.of("a", "b", "A", "aa", "ab", "ba", "bb", "a.", ".a", "a1", "1", "aab", "a.b", "aB");
         for (int i = 0; i < 100_000; i++) {
             String text = Stream.generate(() -> parts.get(random.nextInt(parts.size())))
@@ -51,7 +52,14 @@ class TopicPatternTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"((a{1000}){1000}){1000}", "(a{1,1000}){1000,}", "a{1000}(?i){1000}", "a{1000}\\Q\\E{1000}", "orders("})
+    @ValueSource(
+            strings = {
+                "((a{1000}){1000}){1000}",
+                "(a{1,1000}){1000,}",
+                "a{1000}(?i){1000}",
+                "a{1000}\\Q\\E{1000}",
+                "orders("
+            })
     void oneThatIsMalformedOrWouldFillTheHeapIsRefused(String pattern) {
         assertThatExceptionOfType(PatternSyntaxException.class).isThrownBy(() -> TopicPattern.of(pattern));
     }

@@ -1,7 +1,5 @@
 package io.cleave.server.kafka.wire;
 
-import java.util.concurrent.CompletableFuture;
-import io.cleave.server.kafka.group.Surveyor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.common.SystemClock;
@@ -19,6 +17,7 @@ import io.cleave.server.audit.AuditLog;
 import io.cleave.server.kafka.common.TopicDirectory;
 import io.cleave.server.kafka.group.GroupApis;
 import io.cleave.server.kafka.group.GroupRelay;
+import io.cleave.server.kafka.group.Surveyor;
 import io.cleave.server.kafka.memory.CostlyRequests;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
@@ -36,6 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
