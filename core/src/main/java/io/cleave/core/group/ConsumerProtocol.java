@@ -206,7 +206,7 @@ final class ConsumerProtocol implements Membership {
         Subscription subscribed = earlier == null ? Subscription.NONE : roster.subscriptionOf(earlier);
         Subscription wanted = beat.appliedTo(isNewProcess ? Subscription.NONE : subscribed);
         int known = earlier != null && wanted.equals(subscribed) ? earlier.subscription() : numberOf(wanted);
-        long moreBytes = (known > 0 ? 0 : wanted.storedBytes())
+        int moreBytes = (known > 0 ? 0 : wanted.storedBytes())
                 + (member.equals(before) ? 0 : bytesOf(member) - bytesOf(before));
         if (!editor.hasRoomFor(moreBytes)) {
             return GroupError.GROUP_MAX_SIZE_REACHED;
