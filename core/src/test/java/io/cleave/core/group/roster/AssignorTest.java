@@ -27,7 +27,7 @@ class AssignorTest {
         Map<Slot, Integer> target = Assignor.UNIFORM.targetFor(roster);
 
         assertThat(target.keySet().stream()
-                        .filter(slot -> slot.hold().seat() != target.get(slot))
+                        .filter(slot -> !Integer.valueOf(slot.hold().seat()).equals(target.get(slot)))
                         .peek(slot -> assertThat(target.get(slot)).isEqualTo(newcomer.number()))
                         .collect(Collectors.groupingBy(slot -> slot.topic().name(), Collectors.counting())))
                 .isEqualTo(Map.of("a", 4L, "b", 4L));
