@@ -52,7 +52,9 @@ final class ExactCopiers {
                 .toList();
         try (Contents original = new Contents(SOURCES);
                 Contents copy = new Contents(copies)) {
-            Threads.await(Duration.ofSeconds(60), Duration.ZERO, () -> !original.poll());
+            // A transaction that is left to time out hides all that follows it, for longer than a poll waits.
+            Map<TopicPartition, Long> ends = uncommittedEnds();
+            Threads.await(Duration.ofSeconds(60), Duration.ZERO, () -> !original.poll() && original.hasReached(ends));
             Threads.await(Duration.ofSeconds(60), Duration.ZERO, () -> !copy.poll() && copy.count >= original.count);
             members.finish();
             Threads.await(Duration.ofSeconds(10), Duration.ZERO, () -> !copy.poll());
@@ -61,6 +63,12 @@ final class ExactCopiers {
             if (original.count == 0 || !copy.names.equals(original.names)) {
                 stage.evidence.complain("inexact copy: it differs from the original");
             }
+        }
+    }
+
+    private Map<TopicPartition, Long> uncommittedEnds() throws IOException {
+        try (var consumer = stage.gateway.consumer(Map.of("isolation.level", "read_uncommitted"))) {
+            return consumer.endOffsets(SOURCES);
         }
     }
 
@@ -131,6 +139,10 @@ final class ExactCopiers {
                     .add(TransactionReaders.header(record, "n")));
             count += polled.count();
             return !polled.isEmpty() || count == 0;
+        }
+
+        boolean hasReached(Map<TopicPartition, Long> ends) {
+            return ends.entrySet().stream().allMatch(end -> consumer.position(end.getKey()) >= end.getValue());
         }
 
         @Override
