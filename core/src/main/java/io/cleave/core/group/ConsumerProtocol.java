@@ -46,7 +46,10 @@ final class ConsumerProtocol implements Membership {
     /** A member says what it reads only when that changes, or after an error. So one that is waited for is given an error this often. */
     static final int ASK_AFTER_MS = 5000;
 
+    private static final int TIME_TO_BEGIN_MS = 15_000;
+
     private static final class Timers {
+        long hasBegunByNanos;
         long expiresAtNanos;
         boolean isAwaited;
         long overdueAtNanos;
@@ -167,6 +170,7 @@ final class ConsumerProtocol implements Membership {
     public void restartTimers() {
         for (Seat seat : roster.seats()) {
             timersOf(seat).expiresAtNanos = editor.nanosIn(clientOf(seat).sessionTimeoutMs());
+            timersOf(seat).hasBegunByNanos = editor.nanosIn(TIME_TO_BEGIN_MS);
             timersOf(seat).isAwaited = false;
         }
     }
@@ -234,6 +238,7 @@ final class ConsumerProtocol implements Membership {
         if (beat.sender().generation() == ConsumerBeat.JOIN) {
             // It may have dropped all that it had. Or this is a late copy, and it reads on.
             reconciler.move(seat, held(seat, Stage.TAKEN), Stage.OFFERED);
+            timersOf(seat).hasBegunByNanos = editor.nanosIn(TIME_TO_BEGIN_MS);
         }
         return GroupError.NONE;
     }
@@ -281,7 +286,10 @@ final class ConsumerProtocol implements Membership {
             }
             return put(seat.with(ACTIVE).inEpoch(nextEpoch()));
         }
-        Map<Slot, Stage> steps = reconciler.stepsFor(seat, beat.owned());
+        Map<Slot, Stage> steps = reconciler.stepsFor(seat, beat.owned(), isDue(timersOf(seat).hasBegunByNanos));
+        if (steps.containsValue(Stage.OFFERED)) {
+            timersOf(seat).hasBegunByNanos = editor.nanosIn(TIME_TO_BEGIN_MS);
+        }
         boolean changesItsRights = steps.values().stream().anyMatch(stage -> stage != Stage.TAKEN);
         Seat next = changesItsRights ? put(seat.inEpoch(nextEpoch())) : seat;
         reconciler.take(next, steps);

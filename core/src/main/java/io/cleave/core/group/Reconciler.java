@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * REVOKED -> FREE      the holder says, in that epoch or a later one, that it doesn't read it
  * </pre>
  *
- * A member that is about to begin reading a partition also says that it doesn't read it. So one that is only offered stays, unless the
- * member can't read it any more.
+ * A member that is about to begin reading a partition also says that it doesn't read it. So one that is only offered stays, unless its
+ * topic has been deleted, or the member has ceased to subscribe to it and has had ample time to begin.
  */
 final class Reconciler {
     /** A group is assigned again no sooner than this for each of its names and partitions, which leaves the thread to others. */
@@ -95,8 +95,9 @@ final class Reconciler {
      * For an active member that knows its latest epoch. Returns where its partitions go next.
      *
      * @param owned null if the member hasn't said
+     * @param hasHadTime for all that it has been offered
      */
-    Map<Slot, Stage> stepsFor(Seat seat, @Nullable Map<TopicId, Set<Integer>> owned) {
+    Map<Slot, Stage> stepsFor(Seat seat, @Nullable Map<TopicId, Set<Integer>> owned, boolean hasHadTime) {
         Map<Slot, Stage> steps = new LinkedHashMap<>();
         boolean mayMove = !isOutdated && unsettled.contains(seat.number());
         if (owned == null && !mayMove) {
@@ -110,7 +111,7 @@ final class Reconciler {
                     : slot.hold().stage();
             if (stage == Stage.REVOKED) {
                 stage = owned != null && !isRead ? Stage.FREE : stage;
-            } else if (mayMove && !isFor(seat, slot) && (stage == Stage.TAKEN || !mayRead(seat, slot.topic()))) {
+            } else if (mayMove && !isFor(seat, slot) && (stage == Stage.TAKEN || willNotBegin(seat, slot.topic(), hasHadTime))) {
                 stage = Stage.REVOKED;
             }
             if (stage != slot.hold().stage()) {
@@ -165,8 +166,9 @@ final class Reconciler {
         return target.getOrDefault(slot, 0) == seat.number();
     }
 
-    private boolean mayRead(Seat seat, SharedTopic topic) {
-        return !topic.hasEnded() && roster.isWanted(topic.name(), seat.subscription());
+    /** Java's consumer can't find such a topic by its id, and so never confirms it. */
+    private boolean willNotBegin(Seat seat, SharedTopic topic, boolean hasHadTime) {
+        return topic.hasEnded() || (hasHadTime && !roster.isWanted(topic.name(), seat.subscription()));
     }
 
     private boolean removeUnwantedTopics() {

@@ -88,6 +88,28 @@ class ConsumerProtocolTest {
     }
 
     @Test
+    void oneThatItHasUnsubscribedFromAndNeverBeginsGoesInTheEnd() {
+        Member member = new Member("member", "");
+        Member next = new Member("next", "");
+        while (member.partitions().isEmpty()) {
+            pass(200);
+            member.beatWith(Map.of());
+        }
+        ask(new ConsumerBeat(ID, member.sender(member.epoch), CLIENT, List.of(), null, List.of(), null, null));
+
+        List<Integer> shares = new ArrayList<>();
+        for (int second = 0; second < 19; second++) {
+            pass(1000);
+            member.beatWith(Map.of());
+            next.beat();
+            shares.add(next.partitions().size());
+        }
+
+        assertThat(shares.subList(0, 14)).containsOnly(0);
+        assertThat(shares).endsWith(4);
+    }
+
+    @Test
     void aMemberThatDoesNotLetGoIsAskedAndThenRemoved() {
         Member stuck = settled(new Member("stuck", ""));
         Member waiting = new Member("waiting", "");

@@ -224,9 +224,9 @@ final class AssignedMember {
         List.copyOf(reading.keySet()).stream()
                 .filter(key -> !reading.getOrDefault(key, new TopicId(0, 0)).equals(next.get(key)))
                 .forEach(this::drop);
-        // It can't find a topic by its id once that is deleted, or once it has ceased to subscribe to it.
+        // It can't find a topic by its id once that is deleted.
         next.forEach((key, topic) -> {
-            if (!reading.containsKey(key) && wants(key.topic()) && group.hasNotEnded(topic)) {
+            if (!reading.containsKey(key) && group.hasNotEnded(topic)) {
                 reading.put(key, topic);
                 group.begins(this, key);
             }
