@@ -195,7 +195,7 @@ final class DirectoryMapper {
         };
     }
 
-    private static DirectoryProto.ReadEnds.PartitionRef toProto(PartitionRef partition) {
+    static DirectoryProto.ReadEnds.PartitionRef toProto(PartitionRef partition) {
         return DirectoryProto.ReadEnds.PartitionRef.newBuilder()
                 .setTopic(partition.topic())
                 .setIndex(partition.index())
@@ -204,7 +204,7 @@ final class DirectoryMapper {
                 .build();
     }
 
-    private static PartitionRef fromProto(DirectoryProto.ReadEnds.PartitionRef proto) {
+    static PartitionRef fromProto(DirectoryProto.ReadEnds.PartitionRef proto) {
         return new PartitionRef(proto.getTopic(), proto.getIndex(), proto.getHash(), proto.getLife());
     }
 
@@ -375,6 +375,7 @@ final class DirectoryMapper {
             case OK -> DirectoryProto.Outcome.OUTCOME_OK;
             case NOT_OWNER -> DirectoryProto.Outcome.OUTCOME_NOT_OWNER;
             case DISK_FULL -> DirectoryProto.Outcome.OUTCOME_DISK_FULL;
+            case TOO_MANY_CARRIERS -> DirectoryProto.Outcome.OUTCOME_TOO_MANY_CARRIERS;
             case IS_FEED -> DirectoryProto.Outcome.OUTCOME_IS_FEED;
             case FEED_LAGS -> DirectoryProto.Outcome.OUTCOME_FEED_LAGS;
             case NO_MEMBER -> DirectoryProto.Outcome.OUTCOME_NO_MEMBER;
@@ -409,6 +410,7 @@ final class DirectoryMapper {
             case OUTCOME_OK -> Outcome.OK;
             case OUTCOME_NOT_OWNER -> Outcome.NOT_OWNER;
             case OUTCOME_DISK_FULL -> Outcome.DISK_FULL;
+            case OUTCOME_TOO_MANY_CARRIERS -> Outcome.TOO_MANY_CARRIERS;
             case OUTCOME_IS_FEED -> Outcome.IS_FEED;
             case OUTCOME_FEED_LAGS -> Outcome.FEED_LAGS;
             case OUTCOME_NO_MEMBER -> Outcome.NO_MEMBER;

@@ -1,6 +1,7 @@
 package io.cleave.core.relay;
 
 import io.cleave.core.Clock;
+import io.cleave.core.metrics.LatencyTotal;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.protocol.Relayed;
 import io.cleave.core.ring.Address;
@@ -51,6 +52,8 @@ public final class RelaySender {
     /** What the relay spends on a request besides its batches. */
     private static final int REQUEST_OVERHEAD_BYTES = 1024;
 
+    private static final long NO_ANSWER = Long.MAX_VALUE;
+
     private record Pending(Relayed.Request request, Consumer<Relaying.Answer> answer) {}
 
     /** Requests that travel in one message. */
@@ -58,6 +61,9 @@ public final class RelaySender {
         final List<Pending> pending = new ArrayList<>();
         int bytes;
         long sentAtNanos;
+
+        /** Over its requests. It may wrap round, which the difference from another such sum doesn't mind. */
+        long sumOfArrivalNanos;
     }
 
     /** All that waits for one owner. */
@@ -66,11 +72,19 @@ public final class RelaySender {
         final Deque<Bundle> unsent = new ArrayDeque<>();
         final NavigableMap<Long, Bundle> unansweredBySequence = new TreeMap<>();
         long nextMessageAtNanos;
+        long answeredAtNanos;
         long overdueAtNanos;
+
+        /** The owner's clock less this one, by the slowest of the answers that have been read since the last message left. */
+        long clockAheadNanos = NO_ANSWER;
 
         Line(Address owner, long nowNanos) {
             this.owner = owner;
             nextMessageAtNanos = nowNanos;
+        }
+
+        boolean hasEcho(long nowNanos) {
+            return clockAheadNanos != NO_ANSWER && nowNanos - answeredAtNanos < TIMEOUT_NANOS;
         }
 
         boolean canSend() {
@@ -83,6 +97,7 @@ public final class RelaySender {
     private final long sender;
     private final int maxPendingBytes;
     private final Map<Incarnation, Line> lines = new LinkedHashMap<>();
+    private final LatencyTotal waits;
     private long tableVersion;
     private long sequence;
     private int pendingBytes;
@@ -90,8 +105,10 @@ public final class RelaySender {
     /**
      * @param sender a random number
      * @param maxPendingBytes beyond which requests are refused
+     * @param waits is told how long requests stay here before they leave
      */
-    public RelaySender(Network network, Clock clock, long sender, int maxPendingBytes) {
+    public RelaySender(Network network, Clock clock, long sender, int maxPendingBytes, LatencyTotal waits) {
+        this.waits = waits;
         this.network = network;
         this.clock = clock;
         this.sender = sender;
@@ -118,6 +135,7 @@ public final class RelaySender {
         int bytes = REQUEST_OVERHEAD_BYTES + Append.bytesOf(request.appends());
         bundle.pending.add(new Pending(request, answer));
         bundle.bytes += bytes;
+        bundle.sumOfArrivalNanos += clock.nanos();
         pendingBytes += bytes;
         if (bundle.bytes >= FULL_MESSAGE_BYTES) {
             sendWhatIsDue(line, clock.nanos());
@@ -162,7 +180,7 @@ public final class RelaySender {
             }
             if (!line.unansweredBySequence.isEmpty()) {
                 wakeAt = Math.min(wakeAt, line.overdueAtNanos);
-            } else if (line.nextMessageAtNanos <= now) {
+            } else if (line.nextMessageAtNanos <= now && !line.hasEcho(now)) {
                 each.remove();
             }
         }
@@ -177,6 +195,8 @@ public final class RelaySender {
                 line.overdueAtNanos = now + TIMEOUT_NANOS;
             }
             bundle.sentAtNanos = now;
+            int requests = bundle.pending.size();
+            waits.record((requests * now - bundle.sumOfArrivalNanos) / requests, requests);
             line.unansweredBySequence.put(++sequence, bundle);
             // An owner that falls behind gets fewer and fuller messages, which is what it needs to catch up.
             line.nextMessageAtNanos = now + Math.min(LINGER_NANOS * line.unansweredBySequence.size(), MAX_GAP_NANOS);
@@ -185,7 +205,9 @@ public final class RelaySender {
                     new Relayed.Requests(
                             sender,
                             sequence,
-                            bundle.pending.stream().map(Pending::request).toList()));
+                            bundle.pending.stream().map(Pending::request).toList(),
+                            line.clockAheadNanos == NO_ANSWER ? 0 : now + line.clockAheadNanos));
+            line.clockAheadNanos = NO_ANSWER;
         }
     }
 
@@ -204,8 +226,12 @@ public final class RelaySender {
         for (Line line : lines.values()) {
             Bundle bundle = line.unansweredBySequence.get(answers.sequence());
             if (bundle != null && answers.results().size() == appendsIn(bundle)) {
+                long now = clock.nanos();
+                if (answers.sentAtNanos() != 0) {
+                    line.clockAheadNanos = Math.min(line.clockAheadNanos, answers.sentAtNanos() - now);
+                    line.answeredAtNanos = now;
+                }
                 if (answers.sequence() == line.unansweredBySequence.firstKey()) {
-                    long now = clock.nanos();
                     long grace = line.unansweredBySequence.size() < MAX_UNANSWERED_MESSAGES
                             ? 0
                             : ROUND_TRIPS_OF_GRACE * (now - bundle.sentAtNanos);

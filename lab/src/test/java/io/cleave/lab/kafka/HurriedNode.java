@@ -20,6 +20,8 @@ import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Table;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.StoredBatch;
 import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.TopicInfo;
@@ -51,6 +53,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
@@ -137,9 +140,14 @@ final class HurriedNode implements Clock, ConnectionHandler, AutoCloseable {
             case API_VERSIONS -> new ApiVersionsApi().answer(request, "", 0);
             case METADATA -> request.on(thread, () -> describe(request));
             case INIT_PRODUCER_ID -> CoordinatorApis.initProducerId(request);
-            case PRODUCE -> request.on(thread, () -> produce.handle(request));
+            case PRODUCE -> request.on(thread, () -> produce.handle(request, this::append));
             default -> request.hangUp("only producers are served");
         }
+    }
+
+    private void append(
+            KafkaRequest request, boolean isAwaited, List<Append> appends, Consumer<List<Appended>> answer) {
+        node.append(Broker.NO_RING, appends, results -> request.onIoThread(() -> answer.accept(results)));
     }
 
     @Override

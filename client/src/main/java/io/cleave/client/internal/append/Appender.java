@@ -6,7 +6,6 @@ import io.cleave.client.ClientOptions;
 import io.cleave.client.internal.transport.Activity;
 import io.cleave.client.internal.transport.Backoff;
 import io.cleave.client.internal.transport.BackoffQueue;
-import io.cleave.client.internal.transport.CarrierLanes;
 import io.cleave.client.internal.transport.Destinations;
 import io.cleave.client.internal.transport.Transport;
 import io.cleave.common.RelayTags;
@@ -17,8 +16,6 @@ import io.cleave.core.ring.Ring;
 import io.cleave.core.ring.Route;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.table.Incarnation;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -47,16 +44,13 @@ public final class Appender implements Activity {
 
     private final Transport transport;
     private final Clock clock;
-    private final long clientSeed;
     private final ClientListener listener;
     private final Consumer<PendingAppend> finished;
     private final long lingerNanos;
     private final long timeoutNanos;
     private final ProducerPositions positions;
     private final Map<PartitionRef, PartitionQueue> queues = new LinkedHashMap<>();
-    private final Int2ObjectMap<Outbox> outboxes = new Int2ObjectOpenHashMap<>();
-    private final Int2ObjectMap<Outbox> outboxesAside = new Int2ObjectOpenHashMap<>();
-    private final Int2ObjectMap<CarrierLanes<Outbox>> lanes = new Int2ObjectOpenHashMap<>();
+    private final Outboxes outboxes;
 
     /** The hashes of carriers' partitions, as nodes have pointed them out. */
     private final LongSet carriers = new LongOpenHashSet();
@@ -92,7 +86,7 @@ public final class Appender implements Activity {
         this.pacers = new BacklogPacers(transport, this::isSilent);
         this.ringVersion = transport.ring().version();
         this.positions = new ProducerPositions(random, clock);
-        this.clientSeed = random.nextLong();
+        this.outboxes = new Outboxes(transport, random.nextLong());
     }
 
     public void add(PendingAppend append) {
@@ -181,20 +175,11 @@ public final class Appender implements Activity {
 
     private void endBackoffOfNewOwners(Ring ring) {
         long now = clock.nanos();
+        Consumer<Outbox> gainedRoute = outbox -> outbox.backoff.gainedRoute(now);
         for (Route route : ring.routesSince(ringVersion)) {
-            endBackoff(outboxes.get(route.node()), now);
-            endBackoff(outboxesAside.get(route.node()), now);
-            if (lanes.containsKey(route.node())) {
-                lanesTo(route.node()).outboxes().forEach(lane -> endBackoff(lane, now));
-            }
+            outboxes.forEachOf(route.node(), gainedRoute);
         }
         ringVersion = ring.version();
-    }
-
-    private static void endBackoff(@Nullable Outbox outbox, long now) {
-        if (outbox != null) {
-            outbox.backoff.gainedRoute(now);
-        }
     }
 
     private void noteOutcome(Outbox outbox, boolean anySettled, long now) {
@@ -209,7 +194,7 @@ public final class Appender implements Activity {
         long now = clock.nanos();
         for (Outbox source : sources) {
             for (Relayed.Advice advice : source.relays.adviceForDestinations(now)) {
-                outboxFor(Incarnation.ofLog(advice.ticket().ownerLog()).node(), false)
+                outboxes.ordinary(Incarnation.ofLog(advice.ticket().ownerLog()).node())
                         .relays
                         .answered(null, advice, now);
             }
@@ -218,7 +203,7 @@ public final class Appender implements Activity {
     }
 
     private boolean isSilent(int node) {
-        Outbox outbox = outboxes.get(node);
+        Outbox outbox = outboxes.ordinaryIfAny(node);
         return transport.isLate(node) || (outbox != null && outbox.relays.isSilent(transport));
     }
 
@@ -228,8 +213,8 @@ public final class Appender implements Activity {
     }
 
     private void enqueue(PartitionQueue queue, boolean urgent) {
-        if (queue.outbox == null && queue.canSend() && pacers.admits(queue)) {
-            Outbox outbox = outboxFor(queue);
+        Outbox outbox = queue.outbox == null && queue.canSend() && pacers.admits(queue) ? outboxFor(queue) : null;
+        if (outbox != null) {
             if (outbox.isEmpty()) {
                 nonEmpty.add(outbox);
             }
@@ -241,17 +226,11 @@ public final class Appender implements Activity {
     }
 
     /** When a queue changes connection a batch may overtake another. The node refuses it, and it is sent again. */
-    private Outbox outboxFor(PartitionQueue queue) {
-        return carriers.contains(queue.hash)
-                ? lanesTo(queue.node).outboxFor(queue.hash)
-                : outboxFor(queue.node, pacers.isScouting(queue.hash));
-    }
-
-    private CarrierLanes<Outbox> lanesTo(int node) {
-        return lanes.computeIfAbsent(
-                node,
-                absent -> new CarrierLanes<>(
-                        transport, node, lane -> new Outbox(lane, node, true, clientSeed), Outbox::isIdle));
+    private @Nullable Outbox outboxFor(PartitionQueue queue) {
+        if (carriers.contains(queue.hash)) {
+            return outboxes.forCarrier(queue);
+        }
+        return pacers.isScouting(queue.hash) ? outboxes.scouting(queue.node) : outboxes.forTopic(queue);
     }
 
     private void noteCarrier(PartitionQueue queue) {
@@ -261,16 +240,6 @@ public final class Appender implements Activity {
         if (carriers.add(queue.hash)) {
             unqueue(queue::equals);
         }
-    }
-
-    private Outbox outboxFor(int node, boolean aside) {
-        Int2ObjectMap<Outbox> byNode = aside ? outboxesAside : outboxes;
-        Outbox outbox = byNode.get(node);
-        if (outbox == null) {
-            outbox = new Outbox(aside ? transport.aside() : transport, node, false, clientSeed);
-            byNode.put(node, outbox);
-        }
-        return outbox;
     }
 
     private void unqueue(Predicate<PartitionQueue> chosen) {
@@ -285,10 +254,10 @@ public final class Appender implements Activity {
             return due;
         }
         while (outbox.canSend()) {
-            RelayChoice.Relay via =
-                    outbox.isForCarriers || (outbox.fillsItsRequests() && outbox.transport.isReady(outbox.node))
-                            ? outbox.relays.bypass()
-                            : outbox.relays.pick(outbox.transport, now);
+            RelayChoice.Relay via = outbox.lane != Outbox.Lane.ORDINARY
+                            || (outbox.fillsItsRequests() && outbox.transport.isReady(outbox.node))
+                    ? outbox.relays.bypass()
+                    : outbox.relays.pick(outbox.transport, now);
             if (via == null && outbox.relays.isChangingRelay(now)) {
                 break;
             }
@@ -305,7 +274,7 @@ public final class Appender implements Activity {
                     flights++,
                     outbox.node,
                     via,
-                    outbox.isForCarriers,
+                    outbox.lane == Outbox.Lane.CARRIERS,
                     transport.ring().version(),
                     now,
                     new ArrayList<>());
@@ -325,7 +294,7 @@ public final class Appender implements Activity {
             public void answered(ApiMessage response) {
                 long now = clock.nanos();
                 if (watch != null) {
-                    watch.ended(now);
+                    watch.ended(flight, now);
                 }
                 outbox.flightEnded(now - flight.sentAtNanos(), lingerNanos);
                 Relayed.Advice advice = RelayTags.adviceIn(response.unknownTaggedFields());
@@ -335,13 +304,14 @@ public final class Appender implements Activity {
                 } else {
                     outbox.relays.directRequestLost();
                 }
+                outboxes.ordinary(outbox.node).noteHotRanges(response);
                 if (advice != null && !advice.destinations().isEmpty()) {
                     sources.add(outbox);
                 }
                 if (outbox.relays.isOwnerInDoubt()) {
                     doubted.add(outbox);
                 }
-                Destinations.connect(outbox.isForCarriers ? outbox.transport : transport, response);
+                Destinations.connect(flight.isForCarriers() ? outbox.transport : transport, response);
                 boolean anyJudged = flightEnded(flight, (ProduceResponseData) response);
                 noteOutcome(outbox, anyJudged || flight.hasStoredAny(), now);
             }
@@ -354,7 +324,7 @@ public final class Appender implements Activity {
         if (watch == null) {
             outbox.transport.send(outbox.node, flight.request(), SILENCE_TIMEOUT_NANOS, reply);
         } else {
-            watch.send(flight, reply);
+            watch.send(flight, outbox.relays.nextBest(), reply);
         }
     }
 

@@ -14,6 +14,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -149,6 +150,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         return channel.eventLoop();
     }
 
+    boolean isOnItsThread() {
+        return channel.eventLoop().inEventLoop();
+    }
+
     boolean isOpen() {
         return channel.isOpen();
     }
@@ -253,6 +258,16 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    boolean hasAnsweredAll() {
+        return open.isEmpty() && outbox.isEmpty();
+    }
+
+    void closeOutput() {
+        if (channel.isOpen() && channel instanceof DuplexChannel socket) {
+            socket.shutdownOutput();
+        }
+    }
+
     /** From any thread. An empty response sends nothing. */
     void finish(Slot slot, ByteBuf response) {
         if (channel.eventLoop().inEventLoop()) {
@@ -314,7 +329,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     /** A timer keeps its exception to itself, and a repeated one never runs again. The client would wait for work that is left undone. */
-    private Runnable guarded(Runnable timer) {
+    Runnable guarded(Runnable timer) {
         return () -> {
             try {
                 timer.run();
