@@ -17,7 +17,6 @@ import io.cleave.core.group.roster.Hold.Stage;
 import io.cleave.core.group.roster.Roster;
 import io.cleave.core.group.roster.RosterChange.PutSeat;
 import io.cleave.core.group.roster.RosterChange.PutSubscription;
-import io.cleave.core.group.roster.RosterChange.RemoveTopic;
 import io.cleave.core.group.roster.Seat;
 import io.cleave.core.group.roster.SharedTopic.Slot;
 import io.cleave.core.group.roster.Subscription;
@@ -89,10 +88,10 @@ final class ConsumerProtocol implements Membership {
             return beat.failure(error);
         }
         Seat seat = seatOf(sender.memberId());
-        if (topics.isTooLarge(seat.subscription())) {
-            return beat.failure(GroupError.GROUP_MAX_SIZE_REACHED);
-        }
         timersOf(seat).expiresAtNanos = editor.nanosIn(beat.client().sessionTimeoutMs());
+        if (topics.isTooLarge(seat.subscription())) {
+            return new Answer(GroupError.GROUP_MAX_SIZE_REACHED, 0, 0, null, topics.takeIfDue());
+        }
         if (sender.generation() == seat.epoch()) {
             seat = advance(seat, beat);
             if (mustBeAsked(seat, beat)) {
@@ -343,7 +342,6 @@ final class ConsumerProtocol implements Membership {
         editor.apply(new RemoveMember(seat.memberId()));
         rebalance();
         if (roster.isEmpty()) {
-            List.copyOf(roster.topics()).forEach(topic -> editor.apply(new RemoveTopic(topic.name())));
             enter(GroupState.EMPTY, group.phase().generation() + 1, "");
         }
     }

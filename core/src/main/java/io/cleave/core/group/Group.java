@@ -59,7 +59,7 @@ public final class Group implements RingItem {
     private final PendingOffsets pending = new PendingOffsets();
     private final ShownSubscriptions shown = new ShownSubscriptions();
 
-    /** Null until it is first needed, since most groups never have one. */
+    /** Null until it is needed, since most groups never have one. It goes with the last member. */
     private @Nullable Roster roster;
 
     private Enter phase = new Enter(GroupState.EMPTY, 0, "", "", "");
@@ -283,6 +283,7 @@ public final class Group implements RingItem {
     void enter(Enter next) {
         if (next.state() == GroupState.EMPTY) {
             age = new Age(age.minutes(), age.minutes());
+            roster = null;
         }
         phase = next;
     }

@@ -95,6 +95,7 @@ public final class GroupCoordinator {
     public List<GroupChange> takeChanges() {
         List<GroupChange> taken = List.copyOf(editor.changes);
         editor.changes.clear();
+        consumers = editor.group.hasRoster() ? consumers : null;
         return taken;
     }
 
@@ -139,7 +140,7 @@ public final class GroupCoordinator {
 
     /** It starts afresh with a group's first member. */
     ConsumerProtocol consumers() {
-        if (consumers == null || !editor.group.hasRoster()) {
+        if (consumers == null) {
             consumers = new ConsumerProtocol(editor, random);
         }
         return consumers;

@@ -232,6 +232,14 @@ class ConsumerProtocolTest {
 
         assertThat(told).contains(GROUP_MAX_SIZE_REACHED);
         assertThat(coordinator.group().storedBytes()).isLessThanOrEqualTo(Group.FULL_BYTES);
+
+        topics.keySet().retainAll(Set.of("t"));
+        for (int i = 0; i < 10; i++) {
+            pass(3000);
+            first.beat();
+            second.beat();
+        }
+        assertThat(settled(first, second).partitions()).hasSize(4);
     }
 
     private final class Member {
