@@ -37,8 +37,6 @@ case ${1:-}:$# in
   retention:[34]) audit=RetentionAudit usual=shorter,longer,shorter-edit,longer,faults ;;
   *) sed -n 's/^# //p' "$0" >&2 && exit 2 ;;
 esac
-# Transactions are still behind their switch, Api.HAS_TRANSACTIONS.
-[ "$1" != transactions ] || export JAVA_TOOL_OPTIONS=-Dcleave.transactions=true
 cd "$(dirname "$0")/.."
 mvn -q -B -Dquick -DskipTests -pl lab -am package
 run=$(mktemp -d "${TMPDIR:-/tmp}/$1.XXXXXX")

@@ -122,9 +122,6 @@
         <version>3.6.1</version>
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
-          <environmentVariables>
-            <CLEAVE_TRANSACTIONS>true</CLEAVE_TRANSACTIONS>
-          </environmentVariables>
           <!-- The longest classes start first. Failsafe reads their durations from ".surefire-" and this name. -->
           <runOrder>balanced</runOrder>
           <runOrderStatisticsFileChecksum>order/durations.csv</runOrderStatisticsFileChecksum>

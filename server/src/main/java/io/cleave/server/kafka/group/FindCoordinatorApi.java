@@ -7,7 +7,6 @@ import io.cleave.core.ring.TransactionalIds;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
-import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import java.util.HashMap;
 import java.util.Map;
@@ -37,15 +36,27 @@ public final class FindCoordinatorApi {
 
     /** Only a node knows whether such a request is to be refused. */
     public static boolean isForTransactions(KafkaRequest request) {
-        return Api.HAS_TRANSACTIONS
-                && request.parse(new FindCoordinatorRequestData()).keyType() == TRANSACTION;
+        return request.parse(new FindCoordinatorRequestData()).keyType() == TRANSACTION;
     }
 
-    public static void handleTransactional(KafkaRequest request, Table table) {
+    public static void handleAtNode(KafkaRequest request, Table table) {
+        if (isForTransactions(request)) {
+            handleTransactional(request, table);
+        } else {
+            handle(
+                    request,
+                    group -> request.home()
+                            .map(home -> new Location(home.id(), home.kafka()))
+                            .or(() -> ownerIn(table, group)));
+        }
+    }
+
+    private static void handleTransactional(KafkaRequest request, Table table) {
         answer(request, (keyType, id) -> {
             if (!request.access().may(Permission.DESCRIBE_TRANSACTIONAL_ID, id)) {
                 return refusal(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED, null);
             }
+            // librdkafka retries in silence after any error but a refused authorization.
             return table.formatLevel() < FormatLevel.FOURTH && table.version() > 0
                     ? refusal(
                             Errors.CLUSTER_AUTHORIZATION_FAILED,
@@ -55,16 +66,12 @@ public final class FindCoordinatorApi {
     }
 
     public static void handle(KafkaRequest request, Function<String, Optional<Location>> locate) {
-        // For a transaction, librdkafka retries in silence after any error but a refused authorization.
+
         answer(
                 request,
                 (keyType, key) -> keyType == GROUP
                         ? found(locate.apply(key))
-                        : refusal(
-                                keyType == TRANSACTION
-                                        ? Errors.CLUSTER_AUTHORIZATION_FAILED
-                                        : Errors.UNSUPPORTED_VERSION,
-                                "Cleave has no transactions or share groups: leave transactional.id unset"));
+                        : refusal(Errors.UNSUPPORTED_VERSION, "Cleave has no share groups"));
     }
 
     /** Names one broker for every key, but for those that a node's response has refused for good. */

@@ -49,17 +49,7 @@ public final class GroupApis {
     }
 
     public void findCoordinator(KafkaRequest request) {
-        if (FindCoordinatorApi.isForTransactions(request)) {
-            FindCoordinatorApi.handleTransactional(request, tables.get());
-            return;
-        }
-        inOrder(
-                request,
-                () -> FindCoordinatorApi.handle(
-                        request,
-                        group -> request.home()
-                                .map(home -> new FindCoordinatorApi.Location(home.id(), home.kafka()))
-                                .or(() -> FindCoordinatorApi.ownerIn(tables.get(), group))));
+        inOrder(request, () -> FindCoordinatorApi.handleAtNode(request, tables.get()));
     }
 
     public void join(KafkaRequest request) {

@@ -7,7 +7,6 @@ import io.cleave.core.ring.ProducerTransaction;
 import io.cleave.core.ring.TransactionalIds;
 import io.cleave.server.kafka.common.Unkeyed;
 import io.cleave.server.kafka.memory.Limits;
-import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,6 +73,6 @@ public record ProduceRequest(
     }
 
     static @Nullable ProducerTransaction transactionOf(String id, boolean adds) {
-        return Api.HAS_TRANSACTIONS && TransactionalIds.isLegal(id) ? new ProducerTransaction(id, adds) : null;
+        return TransactionalIds.isLegal(id) ? new ProducerTransaction(id, adds) : null;
     }
 }

@@ -48,20 +48,24 @@ public final class TransactionApis {
 
     public void initProducerId(KafkaRequest request) {
         InitProducerIdRequestData asked = request.parse(new InitProducerIdRequestData());
-        if (!CoordinatorApis.needsCoordinator(request)) {
+        if (asked.transactionalId() == null) {
             CoordinatorApis.initProducerId(request);
         } else if ((asked.producerId() == -1) != (asked.producerEpoch() == -1)) {
-            request.answer(CoordinatorApis.refusal(Errors.INVALID_REQUEST));
+            request.answer(initResponse(Errors.INVALID_REQUEST, ProducerEpoch.NONE));
         } else {
             ProducerEpoch producer = new ProducerEpoch(asked.producerId(), asked.producerEpoch());
             ask(
                     request,
                     new TransactionRequest.Init(asked.transactionalId(), producer, asked.transactionTimeoutMs()),
-                    (error, next) -> new InitProducerIdResponseData()
-                            .setErrorCode(error.code())
-                            .setProducerId(next.id())
-                            .setProducerEpoch((short) next.epoch()));
+                    TransactionApis::initResponse);
         }
+    }
+
+    private static ApiMessage initResponse(Errors error, ProducerEpoch next) {
+        return new InitProducerIdResponseData()
+                .setErrorCode(error.code())
+                .setProducerId(next.id())
+                .setProducerEpoch((short) next.epoch());
     }
 
     /** As in Kafka, one partition that is forbidden or missing keeps all out. */

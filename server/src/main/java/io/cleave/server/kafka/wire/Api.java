@@ -97,14 +97,6 @@ public enum Api {
             ApiKeys.DESCRIBE_TRANSACTIONS, 0, 0, TRANSACTION_OWNER, CHANGES_NOTHING, OTHER, BY_SIZE, BY_NAME);
 
     /**
-     * Lets Kafka's clients use transactions. It is off because a hot split misses two of its limits beside them, and held-up
-     * requests can fail librdkafka's. Remove it once they pass the acceptance that journal/transactions.md lists. To try them
-     * before then, give every node and gateway -Dcleave.transactions=true. The tests with real processes set the variable.
-     */
-    public static final boolean HAS_TRANSACTIONS =
-            Boolean.getBoolean("cleave.transactions") || Boolean.parseBoolean(System.getenv("CLEAVE_TRANSACTIONS"));
-
-    /**
      * Lets consumers use {@code group.protocol=consumer}, in which a rebalance stops only the partitions that move. It is off until
      * it has passed what journal/consumer-protocol.md lists, and until then its stored bytes may change. To try it on a cluster
      * that you can throw away, give every node and gateway -Dcleave.consumer.protocol=true.
@@ -142,7 +134,6 @@ public enum Api {
     }
 
     private static final List<Api> ALL = Stream.of(values())
-            .filter(api -> HAS_TRANSACTIONS || api.compareTo(ADD_PARTITIONS_TO_TXN) < 0)
             .filter(api -> HAS_CONSUMER_PROTOCOL || api != CONSUMER_GROUP_DESCRIBE)
             .toList();
 
@@ -197,19 +188,18 @@ public enum Api {
                             .setMinVersion(api.oldest)
                             .setMaxVersion(api.newest));
         }
-        if (HAS_TRANSACTIONS) {
-            response.supportedFeatures()
-                    .add(new SupportedFeatureKey()
-                            .setName(TRANSACTION_FEATURE)
-                            .setMinVersion(KIP_890)
-                            .setMaxVersion(KIP_890));
-            response.setFinalizedFeaturesEpoch(0)
-                    .finalizedFeatures()
-                    .add(new FinalizedFeatureKey()
-                            .setName(TRANSACTION_FEATURE)
-                            .setMinVersionLevel(KIP_890)
-                            .setMaxVersionLevel(KIP_890));
-        }
+
+        response.supportedFeatures()
+                .add(new SupportedFeatureKey()
+                        .setName(TRANSACTION_FEATURE)
+                        .setMinVersion(KIP_890)
+                        .setMaxVersion(KIP_890));
+        response.setFinalizedFeaturesEpoch(0)
+                .finalizedFeatures()
+                .add(new FinalizedFeatureKey()
+                        .setName(TRANSACTION_FEATURE)
+                        .setMinVersionLevel(KIP_890)
+                        .setMaxVersionLevel(KIP_890));
         return response;
     }
 

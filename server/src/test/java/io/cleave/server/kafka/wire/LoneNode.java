@@ -327,7 +327,7 @@ final class LoneNode implements ConnectionHandler, Clock {
             case DESCRIBE_CLUSTER -> request.on(thread, () -> admin().describeCluster(request));
             case DESCRIBE_LOG_DIRS -> request.on(thread, () -> admin().describeLogDirs(request, thread));
             case INIT_PRODUCER_ID -> CoordinatorApis.initProducerId(request);
-            case FIND_COORDINATOR -> FindCoordinatorApi.handle(request, group -> Optional.empty());
+            case FIND_COORDINATOR -> FindCoordinatorApi.handleAtNode(request, TABLE);
             default -> groups.accept(request);
         }
     }

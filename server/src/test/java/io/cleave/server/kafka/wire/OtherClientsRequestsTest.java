@@ -56,7 +56,7 @@ class OtherClientsRequestsTest {
     }
 
     @Test
-    void aSearchForATransactionsCoordinatorGetsAnErrorThatLibrdkafkaDoesNotRetry() {
+    void belowLevelFourASearchForATransactionsCoordinatorGetsAnErrorThatLibrdkafkaDoesNotRetry() {
         node.channel.writeInbound(
                 framed(string(header(ApiKeys.FIND_COORDINATOR), "billing").writeByte(1)));
         node.pass(Duration.ZERO);
