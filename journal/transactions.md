@@ -110,21 +110,19 @@ A committed reader checked every record, live and again afterwards, and each wri
 | Each client was a tenant with 200 KB/s and five topics, and two servers were killed in turn. | All 2,713 were right, and none failed. The tenants wrote 198 to 203 KB/s. |
 | On 78197fce, all servers were killed four times, and their file system was shut down without writing what was unsynced. | All 10,237 were right, and none failed. |
 
-## What the switch waits for
+## Turning them on
 
-`Api.HAS_TRANSACTIONS` stays off until these are settled. The other checks here and [the applications' runs](participants.md) have passed.
+They stayed behind a switch for three conditions, and their tests with real processes were skipped for over 400 commits meanwhile. Those tests passed at once when they were run again. In the end correctness decided, and [the missed limits](../docs/performance.md#transactions) were published.
 
-- `transactions.yaml` must meet all its limits.
-- Plain appends must be timed as no slower with the switch on.
-- `lab/episodes.sh transactions 1 108 rings,hold,split-restart,two-zones,hold` must pass. On f7b1e868 it found no wrong data, but three transactions of librdkafka 2.0.2 failed. The same episodes without `hold` passed, with another seed.
+**librdkafka's failures.** `lab/episodes.sh transactions 1 108 rings,hold,split-restart,two-zones,hold` had failed three of its transactions, and had found no wrong data. The guess was that they were the client's own, and harmless.
+Scripting them showed that two were the harmless form of [a bug that tears transactions](bugs/aborted-numbers-tear-the-next-transaction.md), on Kafka too. [The third remains](bugs/rdkafka-transactions-fail-under-faults.md).
 
-| librdkafka's error | what its log shows |
-| --- | --- |
-| a fatal `INVALID_TXN_STATE` | An addition and the abort behind it both timed out, and it repeated the abort over a new connection. That is [the price of a fix](bugs/abort-confirmed-after-commit.md). |
-| "skipped sequence numbers" | Just after a full restart, an abort purged a batch that had its number already. The next transaction failed 134 ms later, presumably on that gap. |
-| a fatal "rewound sequence number" | A batch got `NOT_LEADER_OR_FOLLOWER` and then `OUT_OF_ORDER_SEQUENCE_NUMBER`, as `GapReports` answers a gap. Why there was one is unknown, and so is whether a producer without transactions can meet it. |
+| that command's run | errors about sequence numbers | logins that were held up or cut, after which librdkafka asks for an abort |
+| --- | ---: | ---: |
+| before the fix | 1 | 1 |
+| after it | 0 | 3 |
 
-None of the three was played against Kafka with that client.
+So the command still ends with FAILED. The second run also said that a group had copied 8,198 of 7,418 records. The check had stopped reading the original at a transaction that was left to time out, and the same run's read-back had 8,198. It now reads to the end.
 
-Reverting 31c12dd6 removes the switch and restores the manual's pages. Two lines of `lab/episodes.sh` go with it. The page on transactions must then name whichever of those failures remain, and say that librdkafka gives a transaction up if a server dies during its TLS handshake or login.
-Until then the build skips the tests of transactions that use real processes. With the revert, the 21 classes of such tests that seemed concerned passed, and those that are now skipped took about 80 s in all. The whole build hasn't run with it.
+**Independent testing** then ran about 36,000 transactions in both protocols and with kafkajs and librdkafka, with 8,000 requests of zombies, 66 faults, 10 full restarts and 520 changes of the ring, while compaction, expiry and deletions ran.
+Nothing was lost, torn, unfenced or aborted by a failover. It found that [kafkajs read aborted records](bugs/kafkajs-reads-aborted-records.md), and one of its four runs came after that was fixed. It covered neither TLS, zones, restores nor an upgrade.

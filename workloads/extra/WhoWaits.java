@@ -88,7 +88,8 @@ public final class WhoWaits {
     }
 
     private static String quantiles(List<Wait> all, Predicate<Wait> chosen) {
-        long[] micros = all.stream().filter(chosen).mapToLong(Wait::micros).sorted().toArray();
+        long[] micros =
+                all.stream().filter(chosen).mapToLong(Wait::micros).sorted().toArray();
         return micros.length == 0
                 ? "-"
                 : LongStream.of(50, 99, 100)

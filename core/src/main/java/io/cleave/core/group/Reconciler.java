@@ -111,7 +111,9 @@ final class Reconciler {
                     : slot.hold().stage();
             if (stage == Stage.REVOKED) {
                 stage = owned != null && !isRead ? Stage.FREE : stage;
-            } else if (mayMove && !isFor(seat, slot) && (stage == Stage.TAKEN || willNotBegin(seat, slot.topic(), hasHadTime))) {
+            } else if (mayMove
+                    && !isFor(seat, slot)
+                    && (stage == Stage.TAKEN || willNotBegin(seat, slot.topic(), hasHadTime))) {
                 stage = Stage.REVOKED;
             }
             if (stage != slot.hold().stage()) {
