@@ -35,7 +35,7 @@ The second is a clock deciding whether. The other choice was to wait for the reb
 `Api.HAS_CONSUMER_PROTOCOL` stays off until these are done. Until then no example of its bytes is recorded in `formats/`, and they may change.
 
 - Somebody who didn't write it must try to break it on real processes, under load and faults, with security on.
-- A gateway must refuse both requests itself if the group's node doesn't offer them. A node of dd0c27e hangs up on them, and Java's admin client asks for this description of every group, so an upgrade would break its describing of classic groups.
+- While nodes of dd0c27e may run beside it, a gateway must refuse both requests itself if the group's node doesn't know them. Such a node hangs up, and Java's admin client asks for this description of every group, so an upgrade would break its describing of classic groups.
 - A script must compare its answers with Kafka's in the oracle.
 - A large group must be timed through a split, and so must the lists for patterns among millions of topics. Each is a scan by every owner, and no quota counts it.
 - The manual's pages on groups and on the protocol, and the README's limit, must be rewritten.

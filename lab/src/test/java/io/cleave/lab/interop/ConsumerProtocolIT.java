@@ -1,6 +1,7 @@
 package io.cleave.lab.interop;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.cleave.core.group.GroupIds;
@@ -10,9 +11,11 @@ import io.cleave.lab.Needs;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.lab.cluster.LoopbackHosts;
+import io.cleave.lab.command.Invocation;
 import io.cleave.lab.kafka.Stock;
 import io.cleave.server.config.Setting;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +25,8 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConsumerGroupDescription;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.CommitFailedException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.GroupState;
@@ -95,6 +100,11 @@ class ConsumerProtocolIT {
                             .output())
                     .containsPattern(named.id + " +Consumer +Stable");
 
+            assertThat(Invocation.of("group", "describe", named.id, "--bootstrap", nodes)
+                            .output())
+                    .contains("rdkafka", ORDERS);
+            assertThatOnlyMembersCommitInTransactions(stock);
+
             create(admin, REFUNDS, 3);
             admin.createPartitions(Map.of(ORDERS, NewPartitions.increaseTo(9)))
                     .all()
@@ -125,6 +135,31 @@ class ConsumerProtocolIT {
                     .untilAsserted(() -> assertThat(group.all("fails"))
                             .filteredOn(error -> error.contains("API version not supported"))
                             .hasSize(2));
+        }
+    }
+
+    private static void assertThatOnlyMembersCommitInTransactions(Stock stock) {
+        var offsets = Map.of(Stock.partition(ORDERS), new OffsetAndMetadata(1));
+        try (var member = stock.consumer(
+                        Map.of("group.id", "exact", "group.protocol", "consumer", "enable.auto.commit", false));
+                var producer = stock.producer(Map.of("transactional.id", "exact"))) {
+            member.subscribe(List.of(ORDERS));
+            await().pollInSameThread().atMost(Stock.TIMEOUT).until(() -> {
+                member.poll(Duration.ofMillis(100));
+                return !member.assignment().isEmpty();
+            });
+            var membership = member.groupMetadata();
+            producer.initTransactions();
+            producer.beginTransaction();
+            producer.sendOffsetsToTransaction(offsets, membership);
+            producer.commitTransaction();
+            assertThat(member.committed(offsets.keySet())).isEqualTo(offsets);
+
+            member.unsubscribe();
+            producer.beginTransaction();
+            assertThatThrownBy(() -> producer.sendOffsetsToTransaction(offsets, membership))
+                    .isInstanceOf(CommitFailedException.class);
+            producer.abortTransaction();
         }
     }
 

@@ -28,7 +28,6 @@ import io.cleave.core.bytes.MalformedException;
 import io.cleave.server.kafka.memory.WideRequests;
 import io.cleave.server.security.Throttles;
 import java.util.List;
-import java.util.stream.Stream;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
 import org.apache.kafka.common.message.ApiVersionsResponseData.FinalizedFeatureKey;
@@ -133,9 +132,7 @@ public enum Api {
         UNLIMITED_TOKEN
     }
 
-    private static final List<Api> ALL = Stream.of(values())
-            .filter(api -> HAS_CONSUMER_PROTOCOL || api != CONSUMER_GROUP_DESCRIBE)
-            .toList();
+    private static final List<Api> ALL = List.of(values());
 
     /** Without it, Java's producer uses the old protocol. */
     private static final String TRANSACTION_FEATURE = "transaction.version";
@@ -182,6 +179,10 @@ public enum Api {
     public static ApiVersionsResponseData advertised() {
         ApiVersionsResponseData response = new ApiVersionsResponseData();
         for (Api api : ALL) {
+            // It is answered all the same, since a gateway that has the protocol may pass it on.
+            if (api == CONSUMER_GROUP_DESCRIBE && !HAS_CONSUMER_PROTOCOL) {
+                continue;
+            }
             response.apiKeys()
                     .add(new ApiVersion()
                             .setApiKey(api.key.id)

@@ -18,7 +18,8 @@ class OrderingTest {
     void onlyRequestsThatAskSomethingAreUnordered(Api api) {
         if (api.ordering() == Ordering.CHANGES_NOTHING) {
 
-            assertThat(api.name()).matches("(DESCRIBE|LIST|FIND)_.*|(OFFSET_)?FETCH|API_VERSIONS");
+            assertThat(api.name())
+                    .matches("(DESCRIBE|LIST|FIND)_.*|(OFFSET_)?FETCH|API_VERSIONS|CONSUMER_GROUP_DESCRIBE");
         }
     }
 

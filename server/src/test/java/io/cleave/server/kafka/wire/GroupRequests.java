@@ -19,6 +19,7 @@ final class GroupRequests {
             case SYNC_GROUP -> groups.sync(request);
             case HEARTBEAT -> groups.heartbeat(request);
             case CONSUMER_GROUP_HEARTBEAT -> groups.consumerHeartbeat(request);
+            case CONSUMER_GROUP_DESCRIBE -> groups.describeConsumers(request);
             case LEAVE_GROUP -> groups.leave(request);
             case OFFSET_COMMIT -> groups.commit(request);
             case OFFSET_FETCH -> groups.fetchOffsets(request);
