@@ -126,3 +126,6 @@ So the command still ends with FAILED. The second run also said that a group had
 
 **Independent testing** then ran about 36,000 transactions in both protocols and with kafkajs and librdkafka, with 8,000 requests of zombies, 66 faults, 10 full restarts and 520 changes of the ring, while compaction, expiry and deletions ran.
 Nothing was lost, torn, unfenced or aborted by a failover. It found that [kafkajs read aborted records](bugs/kafkajs-reads-aborted-records.md), and one of its four runs came after that was fixed. It covered neither TLS, zones, restores nor an upgrade.
+
+**Plain appends** have not been timed with and without the switch. An append read it only if it named a transactional id, and `AppendCostIT`, which limits an append's wake-ups, system calls and allocation, passes with it on.
+`workloads/extra/compare a8657150 08b3ff91 --workloads workloads/hot-split.yaml` would time them.
