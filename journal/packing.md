@@ -67,14 +67,16 @@ It is in `core`, behind `RewriteLimits.packs`, which only simulations turn on. T
 ## What comes next, in order
 
 1. **Ledgers for pack logs.** `ChainLookup.logOf` and `ChainStore` find a ledger's log from its writer and version, so a pack's ledger must name its tier. Bit 62 of its id can mark it, with the tier in the upper 8 bits of the serial; `Ledger.tableVersion` then masks that bit.
-   `RemovedLogs` and `LogStarts` keep one mark for each node, and need one for each node and tier. `BookieLogs.newestWriter` must stay the node's own log. `RollPolicy` should end a pack's ledger after a 64th of its stay.
-2. **Their expiry.** `Expirer` goes by `Table.reclaimAgeMsOf`, and nothing replays a pack log: `Expirer`, `SizeLimiter` and `BackedUpChains` must not ask `mayReplay` of one. A log's keeper closes the packs of an evicted writer, so that a failover never waits for that.
+   Much code takes a writer's ledgers for one series in the order of their ids, and must go by writer and tier: `RemovedLogs`, `LogStarts`, `ChainStore.knowsLedger`, `BackupPins`, `LedgerAges.note`, `ShortLedgers`, `LedgerTimeline`, `OldestFirst` and `Expirer.withOlderLogs`.
+   **So must `DistrustingBookie.deletedThrough` and `newestLedgers`,** or the expiry of a young ledger makes a bookie take an older pack's for deleted. `BookieLogs.newestWriter` must stay the node's own log. `RollPolicy` should end a pack's ledger after a 64th of its stay.
+2. **Their expiry.** `Expirer` goes by `Table.reclaimAgeMsOf`, and nothing replays a pack log: `Expirer`, `SizeLimiter` and `BackedUpChains` must not ask `mayReplay` of one. A log's keeper closes the packs of an evicted writer, so that a failover never waits for that. `LogCloser` must allow one to be empty.
    `soundEntries` must close one that a restore has left open, and give its end. `WriterWitness` and `ChainFollower` need a look. Then let `LogSimulationTest` draw the switch.
 3. **Files of their own.** A bookie frees only whole files, and mixes all ledgers in them. Each tier, or each doubling, needs its own current file, and `Index.Mark` one mark for each. Without that a pack pins the log's dead bytes.
 4. **Turn it on.** `ReclaimAge` should then choose a 32nd of the retention, or an hour, whenever the memory allows, since copies no longer repeat. Measure again on real disks, and `compacted-split.yaml` for the worst second.
    That needs two savings first: a rewrite reads each topic's tail by itself and should share one `BatchPass`, and a kept topic takes 500 bytes of heap and stores its ages every ten minutes. A segment's age can come from its ledger instead.
-5. **Reach the targets.** Compress each block, which removes the repeated headers and keys. Ages from ledgers also allow less than an eighth for late starts.
-6. **Packs that die early.** After a shorter retention or many deletions, a pack stays for its whole tier unless a size limit or `--reclaim-after` cuts it. Sweeps should report live bytes by log, so that the lease holder can cut one that is mostly dead.
+5. **Reach the targets.** Compress each block, which removes the repeated headers and keys. On made-up batches with random values, deflate took a block of ten from 1.36 bytes for a byte of payload to 1.11, and a block of one from 1.46 to 1.38.
+   That would give 4.1 on three disks and 1.4 in an object store. It needs a kind of record, for which 18 is free. Ages from ledgers also allow less than an eighth for late starts.
+6. **Packs that die early.** After a shorter retention or many deletions, a pack stays for its whole tier unless a size limit or `--reclaim-after` cuts it. A sweep sees every archive's `needs`, so it can report the lowest entry needed of each pack log for nothing. The lease holder then releases what lies below the lowest of all, and `Expirer` drops that whatever its age.
    The manual's bound on erasure without `--reclaim-after` must then be restated.
 7. **Compacted topics** still use the owner's log, because a search after a loss goes by the order of their blocks in one log. A block's `Provenance` would need a stamp.
    A lapsed topic isn't secured after a restore, so a round may release its older copies before its check has run.

@@ -95,8 +95,8 @@ public record Family(String prefix, boolean unlisted, long feedLife, int feedPar
     }
 
     /** Whether an operator should see it. */
-    public boolean concernsMembers() {
-        return isDeclared() || notes.carrierRetentionMs() != 0;
+    public boolean concernsMembers(Retention ofCluster) {
+        return isDeclared() || notes.carrierRetentionMs() > ofCluster.ageMs();
     }
 
     public Family with(Notes changed) {

@@ -33,7 +33,10 @@ final class FamilyApi {
     }
 
     List<FamilyView> list() {
-        return views(leaseHolder.overview().table().familyEntries());
+        Table table = leaseHolder.overview().table();
+        return views(table.familyEntries().stream()
+                .filter(entry -> entry.concernsMembers(table.retention()))
+                .toList());
     }
 
     List<FamilyView> add(HttpCall call) {
@@ -113,7 +116,6 @@ final class FamilyApi {
 
     private static List<FamilyView> views(List<Family> families) {
         return families.stream()
-                .filter(Family::concernsMembers)
                 .map(family -> new FamilyView(
                         family.prefix(),
                         family.unlisted(),

@@ -193,7 +193,7 @@ final class FamilyChanges {
 
     private OperatorAnswer answerWith(Family entry) {
         return new OperatorAnswer.OfFamilies(MemberRules.of(table).with(entry).entries().stream()
-                .filter(Family::concernsMembers)
+                .filter(each -> each.concernsMembers(table.retention()))
                 .sorted(Comparator.comparing(Family::prefix))
                 .toList());
     }
