@@ -17,6 +17,7 @@ import io.cleave.lab.history.Entry;
 import io.cleave.lab.history.Entry.Fate;
 import io.cleave.lab.history.Entry.Reader;
 import io.cleave.lab.history.HistoryWriter;
+import io.cleave.lab.history.Observations;
 import io.cleave.lab.history.RunRecord;
 import io.cleave.lab.history.RunRecord.SeenCommit;
 import java.io.IOException;
@@ -44,9 +45,10 @@ public final class Script {
     public final List<RunRecord.Happening> events = new ArrayList<>();
     public final List<RunRecord.SplitCommand> commands = new ArrayList<>();
     public final List<RunRecord.NodeRing> nodeRings = new ArrayList<>();
+    public Observations observations = Observations.NONE;
     final List<SeenCommit> commits = new ArrayList<>();
     final List<Commit> commitsAtEnd = new ArrayList<>();
-    long ringVersion = 1;
+    long ringVersion;
     long fence = 1;
 
     private final Path folder;
@@ -59,6 +61,7 @@ public final class Script {
         topic(0, -5, true);
         commit(-30, new Change.Seed("first", 1), new Change.Lead(new Leader(1, "a", NOWHERE, NOWHERE)));
         commit(-20, member(ONE, true), member(TWO, true), member(THREE, true));
+        ringVersion++;
         commit(-10, put(HashRange.ALL, ONE, 1));
     }
 
@@ -82,7 +85,7 @@ public final class Script {
     }
 
     Script attempt(long number, int node, Fate fate, long sent, long answered) {
-        return add(new Entry.Attempted(topic, number, node, fate, at(sent), at(answered)));
+        return add(new Entry.Attempted(topic, number, node, -1, fate, at(sent), at(answered)));
     }
 
     Script answer(long number, Fate fate, long offset, long millis) {
@@ -178,7 +181,17 @@ public final class Script {
 
     public RunRecord run() {
         return new RunRecord(
-                at(0), at(SECONDS * 1000), events, commands, commits, commitsAtEnd, nodeRings, List.of(), 0, 0);
+                at(0),
+                at(SECONDS * 1000),
+                events,
+                commands,
+                commits,
+                commitsAtEnd,
+                nodeRings,
+                List.of(),
+                0,
+                0,
+                observations);
     }
 
     public Findings findings() {
