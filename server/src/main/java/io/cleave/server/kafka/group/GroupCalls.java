@@ -26,12 +26,31 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** Puts one connection's requests to the node, and builds the responses on the connection's query thread. */
-record GroupCalls(GroupBroker broker, RelayedChanges relayed, Executor thread) {
+record GroupCalls(GroupBroker broker, GroupRelay relay, GroupRelay.Line line, Executor thread) {
     /** Each answer waits for a write to the log, and these share one. */
     private static final int DESCRIPTIONS_AT_ONCE = 64;
 
     <R> void ask(KafkaRequest request, GroupRequest<R> question, Function<R, ApiMessage> response) {
         coordinate(request, question, answer -> request.on(thread, () -> request.answer(response.apply(answer))));
+    }
+
+    /** The same, but if this node doesn't serve the group, it asks the owner. */
+    <R> void askAnywhere(KafkaRequest request, GroupRequest<R> question, Function<R, ApiMessage> response) {
+        coordinate(request, question, own -> {
+            var unused = orFromOwner(request, question, own)
+                    .thenAccept(answer -> request.on(thread, () -> request.answer(response.apply(answer))))
+                    .exceptionally(request::fail);
+        });
+    }
+
+    /** @param own this node's answer */
+    <R> CompletableFuture<R> orFromOwner(KafkaRequest request, GroupRequest<R> question, R own) {
+        if (!own.equals(question.failure(GroupError.NOT_COORDINATOR))) {
+            return CompletableFuture.completedFuture(own);
+        }
+        IntConsumer keep = bytes -> request.on(thread, () -> request.memory().keepPartOfResponse(bytes));
+        return CompletableFuture.completedFuture(question)
+                .thenComposeAsync(asked -> relay.pass(asked, keep), task -> request.on(thread, task));
     }
 
     void commit(KafkaRequest request, ClientsChange<GroupError> commit, Function<GroupError, ApiMessage> response) {
@@ -85,7 +104,7 @@ record GroupCalls(GroupBroker broker, RelayedChanges relayed, Executor thread) {
             return;
         }
         int first = answers.size();
-        int atOnce = questions.get(first) instanceof GroupRequest.Describe ? DESCRIPTIONS_AT_ONCE : 1;
+        int atOnce = isDescribe(questions.get(first)) ? DESCRIPTIONS_AT_ONCE : 1;
         List<CompletableFuture<R>> coming = new ArrayList<>();
         for (GroupRequest<R> question : questions.subList(first, Math.min(questions.size(), first + atOnce))) {
             CompletableFuture<R> answer = new CompletableFuture<>();
@@ -112,7 +131,7 @@ record GroupCalls(GroupBroker broker, RelayedChanges relayed, Executor thread) {
     /** Every request about a group passes here, and one of a new kind needs the stronger permission. */
     private <R> void coordinate(
             KafkaRequest request, GroupRequest<R> question, Supplier<ClientsChange<R>> asChange, Consumer<R> answer) {
-        boolean onlyLooks = question instanceof GroupRequest.Describe || question instanceof GroupRequest.FetchOffsets;
+        boolean onlyLooks = isDescribe(question) || question instanceof GroupRequest.FetchOffsets;
         IntConsumer written = chargeFor(request);
         if (!request.access().may(onlyLooks ? Permission.DESCRIBE_GROUP : Permission.USE_GROUP, question.groupId())) {
             answer.accept(question.failure(GroupError.GROUP_AUTHORIZATION_FAILED));
@@ -153,8 +172,9 @@ record GroupCalls(GroupBroker broker, RelayedChanges relayed, Executor thread) {
                 || question instanceof GroupRequest.DeleteOffsets
                 || question instanceof GroupRequest.Delete;
         long ring = request.lateness().senderRing();
-        boolean mayBeRelayed =
-                ring == Broker.NO_RING && request.client().keepsItsFirstCoordinator() && ChangeRelay.carries(question);
+        boolean mayBeRelayed = ring == Broker.NO_RING
+                && request.client().keepsItsFirstCoordinator()
+                && PassedRequests.isAdminsChange(question);
         if (!mayBeRelayed && (!concernsOffsets || ring == Broker.NO_RING)) {
             broker.change(ring, change, (bytes, changesGroup) -> written.accept(bytes), answer);
             return;
@@ -167,13 +187,21 @@ record GroupCalls(GroupBroker broker, RelayedChanges relayed, Executor thread) {
         broker.change(ring, change, watched, result -> {
             boolean isElsewhere = result.equals(Optional.of(question.failure(GroupError.NOT_COORDINATOR)));
             if (isElsewhere && mayBeRelayed && !isInLog.get()) {
-                request.on(thread, () -> relayed.pass(request, change, answer));
+                request.on(thread, () -> {
+                    var unused = relay.passChange(request, change, line)
+                            .thenAccept(answer)
+                            .exceptionally(request::fail);
+                });
             } else if (isElsewhere && !mayBeRelayed && isInLog.get()) {
                 request.hangUp("this node was deposed before it knew whether the change was stored");
             } else {
                 answer.accept(result);
             }
         });
+    }
+
+    private static boolean isDescribe(GroupRequest<?> question) {
+        return question instanceof GroupRequest.Describe || question instanceof GroupRequest.DescribeConsumers;
     }
 
     /** A consumer that is closing may not wait for the answer. Its id is never used again, so a late leave does no harm. */

@@ -48,7 +48,7 @@ import io.cleave.server.kafka.fetch.LowWatermarks;
 import io.cleave.server.kafka.fetch.Watches;
 import io.cleave.server.kafka.group.FindCoordinatorApi;
 import io.cleave.server.kafka.group.GroupApis;
-import io.cleave.server.kafka.group.HeartbeatRelay;
+import io.cleave.server.kafka.group.GroupRelay;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.kafka.moves.Farewell;
@@ -72,7 +72,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -181,8 +180,9 @@ final class LoneNode implements ConnectionHandler, Clock {
                 new GroupApis(
                         node,
                         null,
-                        new HeartbeatRelay(0, node, this::loopBack, () -> TABLE),
+                        new GroupRelay(0, node, this::loopBack, () -> TABLE),
                         directory,
+                        null,
                         () -> TABLE,
                         thread),
                 thread);
@@ -326,7 +326,7 @@ final class LoneNode implements ConnectionHandler, Clock {
             case DESCRIBE_CLUSTER -> request.on(thread, () -> admin().describeCluster(request));
             case DESCRIBE_LOG_DIRS -> request.on(thread, () -> admin().describeLogDirs(request, thread));
             case INIT_PRODUCER_ID -> CoordinatorApis.initProducerId(request);
-            case FIND_COORDINATOR -> FindCoordinatorApi.handle(request, group -> Optional.empty());
+            case FIND_COORDINATOR -> FindCoordinatorApi.handleAtNode(request, TABLE);
             default -> groups.accept(request);
         }
     }
