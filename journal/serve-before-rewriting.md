@@ -112,7 +112,7 @@ Ten bugs were planted in the real code, one at a time.
 | Replays start after an open continuation. A sealed topic forgets producers. A read that broke off counts. | not 1,200 seeds, though an earlier build's had found the third; `ContinuedCheckpointsTest` was written for them |
 | A source continues its own gift. | not 1,200 seeds; a script in `ContinuationTest` was written for it |
 
-The other simulations lose disks only at rest, so `LossSimulationTest.aLossOrARestoreWhileOwnersRewrite…` was added. It failed for 6 of 600 seeds at first.
+The other simulations lose disks only at rest, so `LossSimulationTest.aLossOrARestoreWhileOwnersRewrite…` was added. It failed for 6 of 600 seeds at first, and passes 500 after these four fixes, of which later seeds found the middle two. Expect more in this corner.
 
 - The search for earlier holders took a log that had only continued a range for one that held it, so whole records stayed hidden. `EarlierHolders` now applies such logs in turn.
 - That fix also applied a log that came after the damaged one, which the heir then applied again. One of 40 seeds showed it after other changes had given them new histories.
@@ -173,6 +173,8 @@ These are of one build with flat topics, with the switch off and on in turn. `bi
 With the switch on, the destinations served 20 to 40 ms after the cutover, and had rewritten 250,000 topics each within 0.9 s. But the cutover came only after the burst.
 The first guess was that a follower on one core can't keep up with 165,000 appends a second. A run that logged every slow read showed one that did, on a quarter of its core, while two others read the whole log again and again.
 In that run a follower that had survived took over 500,000 topics with a longest wait of 395 ms.
+
+**Since that fix the workloads haven't been timed,** so no target is known to be met. That is the first thing to do: three runs each way of all four.
 
 An earlier attempt at all four workloads is worthless, since the host withheld two thirds of the CPU.
 
