@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +32,14 @@ final class GroupOrdering {
     private final Group group;
     private final ClientsChange<?> asked;
     private final Tenure tenure;
+    private final Predicate<GroupRequest.CommitOffsets> passesFence;
 
-    GroupOrdering(GroupEditor editor, ClientsChange<?> asked, Tenure tenure) {
+    GroupOrdering(
+            GroupEditor editor,
+            ClientsChange<?> asked,
+            Tenure tenure,
+            Predicate<GroupRequest.CommitOffsets> passesFence) {
+        this.passesFence = passesFence;
         this.editor = editor;
         this.asked = asked;
         this.tenure = tenure;
@@ -47,6 +54,8 @@ final class GroupOrdering {
             isServed = commitInTransaction(commit, serve);
         } else if (asked.request() instanceof GroupRequest.Join join) {
             isServed = join(join.sender(), serve);
+        } else if (asked.request() instanceof ConsumerBeat beat && beat.needsOrdering()) {
+            isServed = beat(beat.sender(), serve);
         } else if (asked.request() instanceof GroupRequest.Leave leave) {
             isServed = leave(leave.members(), serve);
         } else if (asked.request() instanceof GroupRequest.DeleteOffsets deletion
@@ -70,11 +79,12 @@ final class GroupOrdering {
         boolean isMember = !memberId.isEmpty();
         List<OffsetKey> keys = Stream.concat(commit.offsets().keySet().stream(), asked.missing().stream())
                 .toList();
-        if (keys.isEmpty() || (isMember && !isCurrent(commit.sender()))) {
+        if (keys.isEmpty() || (isMember && !passesFence.test(commit))) {
             serve.run();
             return true;
         }
-        LateRule rule = isMember ? ruleFor(memberId, editor.generationBeganAtNanos) : ruleForOthers();
+        long notBeforeNanos = group.hasRoster() ? Tenure.NEVER : editor.generationBeganAtNanos;
+        LateRule rule = isMember ? ruleFor(memberId, notBeforeNanos) : ruleForOthers();
         Change change = isMember ? Change.of(Kind.OFFSETS) : changeTo(keys);
         Effect effect = commit.offsets().entrySet().stream()
                 .map(each -> effectOf(each.getKey(), each.getValue()))
@@ -206,11 +216,6 @@ final class GroupOrdering {
         });
     }
 
-    private boolean isCurrent(Sender sender) {
-        return group.member(sender.memberId()) != null
-                && sender.generation() == group.phase().generation();
-    }
-
     private Effect effectOf(OffsetKey key, CommittedOffset wanted) {
         CommittedOffset stored = storedInLifeOf(key, wanted);
         if (stored == null
@@ -257,6 +262,24 @@ final class GroupOrdering {
             if (ofInstance != null) {
                 note(GroupRecords.OTHERS, ofInstance, change, null);
             }
+        }
+        return true;
+    }
+
+    /** A consumer keeps its id when it leaves and joins again. A late join by one that has gone gets no partitions. */
+    private boolean beat(Sender sender, Runnable serve) {
+        String memberId = sender.memberId();
+        Change change = Change.of(Kind.JOIN);
+        GroupMember own = group.member(memberId);
+        GroupMember earlier = own == null ? group.staticMember(sender.instanceId()) : own;
+        if (earlier != null
+                && ruleFor(earlier.id(), Tenure.NEVER)
+                        .isLate(change, own == null ? Effect.DESTROYS : Effect.OVERWRITES)) {
+            return false;
+        }
+        serve.run();
+        if (group.hasRoster() && group.member(memberId) != null) {
+            note(memberId, ruleFor(memberId, Tenure.NEVER), change, null);
         }
         return true;
     }

@@ -4,13 +4,19 @@ import io.cleave.core.Futures;
 import io.cleave.core.item.ItemMap;
 import io.cleave.core.log.Logs;
 import io.cleave.core.log.LostEntryException;
+import io.cleave.core.node.state.Continuation;
 import io.cleave.core.node.state.Transfer;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.ring.HashRanges;
 import io.cleave.core.table.PackTiers;
+import io.cleave.core.table.Table;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -21,20 +27,26 @@ import java.util.function.Supplier;
  * those holders once an adoption is settled, so every log is asked which ranges it has had.
  *
  * <p>An item counts only if no log shows a later adoption of its hash. Otherwise a topic that was deleted since would come back.
+ * The changes of holders that never finished rewriting what they served are then applied, in the order of their tenures.
  */
 final class EarlierHolders {
     /** @param last a replay of the whole log, which knows all its transfers */
     private record Holder(Replay last, long end) {}
 
+    private record Unfinished(long logId, long end, Continuation continuation) {}
+
     private final Logs logs;
+    private final Table table;
     private final Replayer replayer;
     private final Replay damaged;
     private final List<Holder> holders = new ArrayList<>();
     private final List<Transfer> adoptions = new ArrayList<>();
+    private final Map<Continuation, Unfinished> unfinished = new LinkedHashMap<>();
     private final ItemMap found = new ItemMap();
 
     /** @param damaged has been given all the entries that are left */
-    EarlierHolders(Logs logs, Replayer replayer, Replay damaged) {
+    EarlierHolders(Logs logs, Table table, Replayer replayer, Replay damaged) {
+        this.table = table;
         this.logs = logs;
         this.replayer = replayer;
         this.damaged = damaged;
@@ -47,8 +59,64 @@ final class EarlierHolders {
                                 .filter(log -> PackTiers.of(log.getKey()) == PackTiers.NONE)
                                 .toList(),
                         log -> learnTransfers(log.getKey(), log.getValue())))
-                .thenCompose(learned -> inTurn(holders, this::collect))
-                .thenApply(collected -> found);
+                .thenCompose(learned -> collectAll())
+                .thenCompose(collected -> inTurn(toApply(), this::apply))
+                .thenApply(applied -> found);
+    }
+
+    /** A holder that turns out not to have finished makes its own source count, so they are all gone through again. */
+    private CompletableFuture<Void> collectAll() {
+        int[] known = {-1};
+        return Futures.repeatWhile(
+                () -> known[0] < unfinished.size(),
+                () -> {
+                    known[0] = unfinished.size();
+                    found.cutOut(HashRange.ALL);
+                    return inTurn(holders, this::collect);
+                },
+                replayer.background());
+    }
+
+    private List<Unfinished> toApply() {
+        return unfinished.values().stream()
+                .filter(each -> !isInLineage(each.continuation()))
+                .sorted(Comparator.comparingLong(each -> each.continuation().epoch()))
+                .toList();
+    }
+
+    /** Such a one comes after the damaged log, and the heir applies it in its turn. */
+    private boolean isInLineage(Continuation continuation) {
+        return table.partition(continuation.partition()).stream()
+                .flatMap(partition -> partition.lineage().stream())
+                .anyMatch(tenure -> tenure.epoch() == continuation.epoch());
+    }
+
+    private CompletableFuture<?> apply(Unfinished log) {
+        Continuation continuation = log.continuation();
+        List<HashRange> ranges = new HashRanges(within(continuation.range(), damaged.limit.ranges()))
+                .without(adoptions.stream()
+                        .filter(adoption -> adoption.ringVersion() > continuation.epoch())
+                        .map(Transfer::range)
+                        .toList())
+                .toList();
+        if (ranges.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        ItemMap base = new ItemMap();
+        ranges.forEach(range -> base.paste(range, found.cutOut(range)));
+        Replay replay = new Replay(log.logId(), ranges);
+        replay.bases().give(continuation, Estate.doubted(base, damaged.lostAt()));
+        return new LogScan(logs, replay.logId(), replayer.background())
+                .forwards(continuation.entry(), log.end(), (entry, bytes) -> {
+                    damaged.countStep();
+                    replay.applyOrPassOver(entry, bytes, new ItemMap());
+                    return true;
+                })
+                .thenRun(() -> ranges.forEach(range -> found.paste(range, replay.takeTopics(range))));
+    }
+
+    private static List<HashRange> within(HashRange outer, List<HashRange> ranges) {
+        return ranges.stream().filter(outer::overlaps).map(outer::intersection).toList();
     }
 
     private CompletableFuture<?> learnTransfers(long logId, long end) {
@@ -73,15 +141,7 @@ final class EarlierHolders {
                 .transfers()
                 .filter(transfer -> transfer.adoption() == null)
                 .toList();
-        return inTurn(
-                        givenAway,
-                        gift -> collect(
-                                holder,
-                                gift.entriesBefore(),
-                                wanted.stream()
-                                        .filter(gift.range()::overlaps)
-                                        .map(gift.range()::intersection)
-                                        .toList()))
+        return inTurn(givenAway, gift -> collect(holder, gift.entriesBefore(), within(gift.range(), wanted)))
                 .thenCompose(done ->
                         collect(holder, holder.end(), holder.last().logId() == damaged.logId() ? List.of() : wanted));
     }
@@ -93,6 +153,12 @@ final class EarlierHolders {
         List<Transfer> itsOwn = adoptionsOf(holder.last(), entries);
         return replay(holder.last().logId(), entries, ranges).thenAccept(then -> {
             ItemMap items = then.takeTopics(HashRange.ALL);
+            for (Continuation open : then.openContinuations()) {
+                unfinished.putIfAbsent(open, new Unfinished(then.logId(), entries, open));
+                adoptions.removeIf(adoption -> adoption.ringVersion() == open.epoch()
+                        && adoption.range().equals(open.range()));
+                items.cutOut(open.range());
+            }
             found.raiseFormatLevel(items.formatLevel());
             items.scan(HashRange.ALL, 0, (item, stamp) -> {
                 if (lastAdoptionOf(item.hash(), itsOwn) >= lastAdoptionOf(item.hash(), adoptions)) {
@@ -104,6 +170,7 @@ final class EarlierHolders {
     }
 
     private List<Transfer> adoptionsOf(Replay replay, long beforeEntry) {
+
         return replay.transfers()
                 .filter(transfer -> transfer.adoption() != null
                         && transfer.entriesBefore() < beforeEntry
