@@ -42,6 +42,11 @@ holds after the member's whole time of emptiness then goes with the carrier.
 
 `FamilySettingsTest.anEmptyMemberWaitsForTheRecordThatItHasPromisedToTake` fails without the question.
 
+## On real processes
+
+Three nodes, with `--reclaim-after 10s`, a family's retention of 80 s, deletion after 3 s, and 5 s for the carrier and the feed. librdkafka wrote 2,000 records of 213 bytes a second for 20 s to 1,000 members, through a split. It ran once.
+All 39,999 records read back in order after 71 s. The disks held 24.7 bytes for each byte of payload when the writing ended, and 7.8 to 9.9 from 40 s on. All members were there at 93 s, and none at 115 s.
+
 ## What is left
 
 Every counted topic writes its metadata once in ten minutes. By calculation, a million members then log about 250 KB a second. [Packs](packing.md) can carry the ages instead.

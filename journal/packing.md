@@ -10,7 +10,7 @@ The first is that test's, and the second is from a machine with a load average o
 | a plain topic | 10 to 12; 15 | 46 to 48; 48 |
 | a carrier, its members and a feed | 26 to 36; 79 | 189 to 204; 231 |
 
-Most of that is padding, checkpoints, cursors and marks, which are dead within seconds and stay for the whole retention. [Archives](archives.md) drop all that, but they write into the owner's own log. So they copy every live byte again in each reclaim age.
+Most of that is padding, checkpoints, cursors and marks, which are dead within seconds and stay for the whole retention. [Archives](archives.md) drop all that, and have kept [8 to 10](family-settings.md#on-real-processes) for a family. But they write into the owner's own log. So they copy every live byte again in each reclaim age.
 The targets are 4.5 on three disks, and 1.5 in an object store.
 
 ## Options
