@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;
@@ -70,6 +72,22 @@ final class ManyGroupsCall<R> implements Call<String> {
                         DescribedGroup::errorCode,
                         id -> new DescribedGroup().setGroupId(id).setErrorCode(NOT_AVAILABLE),
                         groups -> new DescribeGroupsResponseData().setGroups(groups)));
+    }
+
+    static Call<String> describeConsumers(KafkaRequest request) {
+        return new ManyGroupsCall<>(
+                request,
+                request.parse(new ConsumerGroupDescribeRequestData()).groupIds(),
+                GroupRouter.PROMPT,
+                new Shape<ConsumerGroupDescribeResponseData.DescribedGroup>(
+                        ids -> new ConsumerGroupDescribeRequestData().setGroupIds(ids),
+                        raw -> raw.parse(new ConsumerGroupDescribeResponseData())
+                                .groups(),
+                        group -> group.errorCode(),
+                        id -> new ConsumerGroupDescribeResponseData.DescribedGroup()
+                                .setGroupId(id)
+                                .setErrorCode(NOT_AVAILABLE),
+                        groups -> new ConsumerGroupDescribeResponseData().setGroups(groups)));
     }
 
     static Call<String> delete(KafkaRequest request) {

@@ -33,9 +33,7 @@ import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.protocol.Errors;
 
 /** ListGroups, DescribeGroups and DeleteGroups. */
-record GroupAdminApi(GroupCalls calls, GroupShares shares, HeartbeatRelay relay) {
-    private static final String CLASSIC = "classic";
-
+record GroupAdminApi(GroupCalls calls, GroupShares shares) {
     /** Earlier versions describe a group that doesn't exist as a dead one. */
     private static final short FIRST_DESCRIBE_THAT_SAYS_NOT_FOUND = 6;
 
@@ -79,15 +77,17 @@ record GroupAdminApi(GroupCalls calls, GroupShares shares, HeartbeatRelay relay)
         ListFilter states = new ListFilter(asked.statesFilter());
         ListFilter types = new ListFilter(asked.typesFilter());
         for (GroupResponse.Summary group : found.orElse(List.of())) {
+            String state = nameOf(group.state(), group.hasRoster());
+            String type = group.hasRoster() ? "consumer" : "classic";
             if (request.access().scope().permits(Permission.DESCRIBE_GROUP, group.id())
-                    && states.passes(nameOf(group.state()))
-                    && types.passes(CLASSIC)) {
+                    && states.passes(state)
+                    && types.passes(type)) {
                 response.groups()
                         .add(new ListedGroup()
                                 .setGroupId(group.id())
                                 .setProtocolType(group.protocolType())
-                                .setGroupState(nameOf(group.state()))
-                                .setGroupType(CLASSIC));
+                                .setGroupState(state)
+                                .setGroupType(type));
             }
         }
         return response;
@@ -100,7 +100,9 @@ record GroupAdminApi(GroupCalls calls, GroupShares shares, HeartbeatRelay relay)
         calls.askEach(
                 request,
                 ids.stream().map(GroupRequest.Describe::new).toList(),
-                (id, own) -> orFromOwner(request, id, own),
+                (id, own) -> request.hasLostItsClient()
+                        ? CompletableFuture.completedFuture(own)
+                        : calls.orFromOwner(request, new GroupRequest.Describe(id), own),
                 found -> {
                     DescribeGroupsResponseData response = new DescribeGroupsResponseData();
                     for (int i = 0; i < ids.size(); i++) {
@@ -109,16 +111,6 @@ record GroupAdminApi(GroupCalls calls, GroupShares shares, HeartbeatRelay relay)
                     }
                     return response;
                 });
-    }
-
-    private CompletableFuture<GroupResponse.Description> orFromOwner(
-            KafkaRequest request, String id, GroupResponse.Description own) {
-        return own.error() == GroupError.NOT_COORDINATOR && !request.hasLostItsClient()
-                ? relay.descriptions.pass(
-                        id,
-                        bytes -> request.on(
-                                calls.thread(), () -> request.memory().keepPartOfResponse(bytes)))
-                : CompletableFuture.completedFuture(own);
     }
 
     static Bytes shownSubscription(GroupResponse.Subscriber member) {
@@ -137,7 +129,7 @@ record GroupAdminApi(GroupCalls calls, GroupShares shares, HeartbeatRelay relay)
             return group;
         }
         boolean stable = found.state() == GroupState.STABLE;
-        group.setGroupState(nameOf(found.state()))
+        group.setGroupState(nameOf(found.state(), false))
                 .setProtocolType(found.protocolType())
                 .setProtocolData(stable ? found.protocol() : "");
         for (GroupResponse.Subscriber each : found.members()) {
@@ -174,10 +166,10 @@ record GroupAdminApi(GroupCalls calls, GroupShares shares, HeartbeatRelay relay)
         });
     }
 
-    private static String nameOf(GroupState state) {
+    static String nameOf(GroupState state, boolean inConsumerProtocol) {
         return switch (state) {
             case EMPTY -> "Empty";
-            case PREPARING_REBALANCE -> "PreparingRebalance";
+            case PREPARING_REBALANCE -> inConsumerProtocol ? "Reconciling" : "PreparingRebalance";
             case COMPLETING_REBALANCE -> "CompletingRebalance";
             case STABLE -> "Stable";
         };

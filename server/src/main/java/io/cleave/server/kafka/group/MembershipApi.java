@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -28,6 +29,7 @@ import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupResponseData.MemberResponse;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 
 /** JoinGroup, SyncGroup, Heartbeat and LeaveGroup. */
@@ -46,15 +48,13 @@ final class MembershipApi {
     private static final short RELAYED_LEAVE = 0;
 
     private final GroupCalls calls;
-    private final HeartbeatRelay relay;
     private final UnreadPartitions unread;
     private final UnlistedSubscriptions unlisted;
 
-    MembershipApi(GroupCalls calls, HeartbeatRelay relay, UnreadPartitions unread, UnlistedSubscriptions unlisted) {
+    MembershipApi(GroupCalls calls, UnreadPartitions unread, UnlistedSubscriptions unlisted) {
         this.unlisted = unlisted;
         this.unread = unread;
         this.calls = calls;
-        this.relay = relay;
     }
 
     /** Gives the step that puts the join to the group. */
@@ -62,10 +62,8 @@ final class MembershipApi {
         JoinGroupRequestData asked = request.parse(new JoinGroupRequestData());
         Map<String, Bytes> offered = new LinkedHashMap<>();
         asked.protocols().forEach(protocol -> offered.putIfAbsent(protocol.name(), Bytes.wrap(protocol.metadata())));
-        String clientId = request.origin().clientId();
-        var client = new GroupMember.Client(
-                clientId.substring(0, Math.min(clientId.length(), MAX_CLIENT_ID_LENGTH)),
-                request.origin().host(),
+        var client = clientOf(
+                request,
                 asked.sessionTimeoutMs(),
                 asked.rebalanceTimeoutMs() < 0 ? asked.sessionTimeoutMs() : asked.rebalanceTimeoutMs());
         var join = new GroupRequest.Join(
@@ -81,6 +79,15 @@ final class MembershipApi {
                         request,
                         exist ? join.findingPartitionsUnread() : join,
                         joined -> joinResponse(joined, request.version())));
+    }
+
+    static GroupMember.Client clientOf(KafkaRequest request, int sessionTimeoutMs, int rebalanceTimeoutMs) {
+        String id = request.origin().clientId();
+        return new GroupMember.Client(
+                id.substring(0, Math.min(id.length(), MAX_CLIENT_ID_LENGTH)),
+                request.origin().host(),
+                sessionTimeoutMs,
+                rebalanceTimeoutMs);
     }
 
     private static JoinGroupResponseData joinResponse(GroupResponse.Joined joined, short version) {
@@ -127,19 +134,12 @@ final class MembershipApi {
         HeartbeatRequestData asked = request.parse(new HeartbeatRequestData());
         var heartbeat = new GroupRequest.Heartbeat(
                 asked.groupId(), sender(asked.memberId(), asked.groupInstanceId(), asked.generationId()));
-        calls.coordinate(
-                request, heartbeat, error -> request.on(calls.thread(), () -> answer(request, heartbeat, error)));
-    }
-
-    private void answer(KafkaRequest request, GroupRequest.Heartbeat heartbeat, GroupError error) {
-        if (error == GroupError.NOT_COORDINATOR && request.version() == RELAYED_HEARTBEAT) {
-            var unused = relay.pass(heartbeat)
-                    .thenAccept(code -> request.on(
-                            calls.thread(), () -> request.answer(new HeartbeatResponseData().setErrorCode(code))))
-                    .exceptionally(request::fail);
-            return;
+        Function<GroupError, ApiMessage> response = error -> new HeartbeatResponseData().setErrorCode(codeOf(error));
+        if (request.version() == RELAYED_HEARTBEAT) {
+            calls.askAnywhere(request, heartbeat, response);
+        } else {
+            calls.ask(request, heartbeat, response);
         }
-        request.answer(new HeartbeatResponseData().setErrorCode(codeOf(error)));
     }
 
     void leave(KafkaRequest request) {
@@ -158,7 +158,10 @@ final class MembershipApi {
                         .toList(),
                 leavers.stream().anyMatch(each -> GroupRequest.Leave.AFTER_A_FAULT.equals(each.reason())));
         if (request.version() == RELAYED_LEAVE) {
-            calls.coordinate(request, leave, left -> request.on(calls.thread(), () -> answer(request, asked, left)));
+            calls.askAnywhere(
+                    request,
+                    leave,
+                    left -> new LeaveGroupResponseData().setErrorCode(codeOf(PassedRequests.errorOfOne(left))));
             return;
         }
         calls.ask(request, leave, left -> {
@@ -177,14 +180,5 @@ final class MembershipApi {
             }
             return response;
         });
-    }
-
-    private void answer(KafkaRequest request, LeaveGroupRequestData asked, GroupResponse.Left left) {
-        CompletableFuture<Short> outcome = left.error() == GroupError.NOT_COORDINATOR
-                ? relay.passLeave(asked.groupId(), asked.memberId())
-                : CompletableFuture.completedFuture(HeartbeatRelay.codeOfOne(left));
-        var unused = outcome.thenAccept(code -> request.on(
-                        calls.thread(), () -> request.answer(new LeaveGroupResponseData().setErrorCode(code))))
-                .exceptionally(request::fail);
     }
 }
