@@ -1,10 +1,16 @@
 package io.cleave.core.bytes;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** Reads what {@link ByteWriter} wrote. Running off the end is a {@link MalformedException}. */
 public final class ByteReader {
+    static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
     private final byte[] bytes;
     private final int end;
     private int position;
@@ -13,7 +19,8 @@ public final class ByteReader {
         this(bytes, 0, bytes.length);
     }
 
-    private ByteReader(byte[] bytes, int position, int end) {
+    /** Of the bytes from {@code position} up to {@code end}. */
+    public ByteReader(byte[] bytes, int position, int end) {
         this.bytes = bytes;
         this.position = position;
         this.end = end;
@@ -32,12 +39,24 @@ public final class ByteReader {
     }
 
     public int int32() {
-        int at = advance(Integer.BYTES);
-        return bytes[at] << 24 | (bytes[at + 1] & 0xff) << 16 | (bytes[at + 2] & 0xff) << 8 | (bytes[at + 3] & 0xff);
+        return (int) INTS.get(bytes, advance(Integer.BYTES));
     }
 
     public long int64() {
-        return (long) int32() << 32 | (int32() & 0xffffffffL);
+        return (long) LONGS.get(bytes, advance(Long.BYTES));
+    }
+
+    /** A number of one to eight bytes. */
+    public long unsigned(int length) {
+        int at = advance(length);
+        if (at + Long.BYTES <= bytes.length) {
+            return (long) LONGS.get(bytes, at) >>> (Long.SIZE - Byte.SIZE * length);
+        }
+        long value = 0;
+        for (int i = at; i < at + length; i++) {
+            value = value << Byte.SIZE | (bytes[i] & 0xff);
+        }
+        return value;
     }
 
     public long varint() {
@@ -69,6 +88,15 @@ public final class ByteReader {
     public byte[] raw(int length) {
         int at = advance(length);
         return Arrays.copyOfRange(bytes, at, at + length);
+    }
+
+    public void skip(int length) {
+        advance(length);
+    }
+
+    /** Copies the next bytes. */
+    public void copyTo(ByteWriter out, int length) {
+        out.raw(bytes, advance(length), length);
     }
 
     public byte[] sized() {

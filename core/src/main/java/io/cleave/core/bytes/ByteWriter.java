@@ -21,11 +21,6 @@ public final class ByteWriter {
         return bytes.length;
     }
 
-    /** Brings the buffer into the CPU's cache. The result means nothing. */
-    public int touch() {
-        return size == 0 ? 0 : bytes[size - 1];
-    }
-
     public void truncate(int newSize) {
         size = newSize;
     }
@@ -44,7 +39,17 @@ public final class ByteWriter {
     }
 
     public ByteWriter int64(long value) {
-        return int32((int) (value >>> 32)).int32((int) value);
+        reserve(Long.BYTES);
+        setInt64(size, value);
+        size += Long.BYTES;
+        return this;
+    }
+
+    /** The lowest one to eight bytes of a number. */
+    public ByteWriter unsigned(long value, int length) {
+        int64(value << (Long.SIZE - Byte.SIZE * length));
+        size -= Long.BYTES - length;
+        return this;
     }
 
     public void setInt8(int position, int value) {
@@ -52,15 +57,11 @@ public final class ByteWriter {
     }
 
     public void setInt32(int position, int value) {
-        bytes[position] = (byte) (value >>> 24);
-        bytes[position + 1] = (byte) (value >>> 16);
-        bytes[position + 2] = (byte) (value >>> 8);
-        bytes[position + 3] = (byte) value;
+        ByteReader.INTS.set(bytes, position, value);
     }
 
     public void setInt64(int position, long value) {
-        setInt32(position, (int) (value >>> 32));
-        setInt32(position + Integer.BYTES, (int) value);
+        ByteReader.LONGS.set(bytes, position, value);
     }
 
     public ByteWriter varint(long value) {
@@ -100,7 +101,15 @@ public final class ByteWriter {
     }
 
     public ByteWriter sized(ByteWriter source) {
-        return varint(source.size).raw(source.bytes, 0, source.size);
+        return varint(source.size).raw(source);
+    }
+
+    public ByteWriter raw(ByteWriter source) {
+        return raw(source.bytes, 0, source.size);
+    }
+
+    public void copyTo(byte[] target, int at) {
+        System.arraycopy(bytes, 0, target, at, size);
     }
 
     public ByteWriter string(String value) {

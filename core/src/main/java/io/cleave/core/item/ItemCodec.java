@@ -1,5 +1,6 @@
 package io.cleave.core.item;
 
+import io.cleave.core.topic.PackedTopic;
 import io.cleave.core.Invariant;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
@@ -31,6 +32,20 @@ public final class ItemCodec {
         ItemKind kind = ItemKind.of(item);
         int flags = item.flags(formatLevel);
         out.varint(stamp).int64(item.hash()).string(item.name());
+        writeHeader(kind, flags, formatLevel, out);
+        item.writeBody(out, flags, formatLevel);
+    }
+
+    /** The same for a topic that is packed {@linkplain PackedTopic#isStoredAs as that level stores it}. */
+    static void write(ItemPage page, int slot, int formatLevel, ByteWriter out) {
+        ByteReader packed = page.bytesOf(slot);
+        int nameBytes = packed.count();
+        packed.copyTo(out.varint(page.stamp(slot)).int64(page.hash(slot)).varint(nameBytes), nameBytes);
+        writeHeader(ItemKind.TOPIC, Place.flags(page.place(slot)), formatLevel, out);
+        packed.copyTo(out, packed.remaining());
+    }
+
+    private static void writeHeader(ItemKind kind, int flags, int formatLevel, ByteWriter out) {
         if (kind.level == FormatLevel.FIRST && (flags & ~ItemFlags.OF_FIRST_LEVEL) == 0) {
             out.int8(kind == ItemKind.GROUP ? GROUP | flags : flags);
         } else {
@@ -42,7 +57,6 @@ public final class ItemCodec {
                     .int8(flags >>> 8)
                     .int8(flags);
         }
-        item.writeBody(out, flags, formatLevel);
     }
 
     public static Stored read(ByteReader in) {

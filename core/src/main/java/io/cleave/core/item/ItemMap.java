@@ -1,5 +1,8 @@
 package io.cleave.core.item;
 
+import io.cleave.core.bytes.ByteWriter;
+import java.util.function.Predicate;
+import java.util.Arrays;
 import io.cleave.core.Invariant;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.group.Group;
@@ -23,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * cut out or pasted in without visiting its topics: adopting 250,000 of them mustn't stall the writers who wait for it.
  *
  * <p>Every {@link ItemKind} is kept among the topics, so whatever is said of topics here holds for the others too.
+ *
+ * <p>Plain topics are held as bytes. Whoever asks for one gets an object, which is the topic until the next {@link #packIdle}.
  */
 public final class ItemMap {
     public interface Visitor {
@@ -51,6 +56,12 @@ public final class ItemMap {
 
     /** The topics whose partitions are being created or deleted, so that their owner needn't search for them. */
     private final TreeMap<Long, Topic> changing = new TreeMap<>();
+
+    /** The hashes of the objects that may be plain topics. */
+    private long[] unpacked = {};
+
+    private int unpackedCount;
+    private final ByteWriter scratch = new ByteWriter(0);
 
     /** Null also if the hash holds another kind of item. */
     public @Nullable Topic get(long hash) {
@@ -84,65 +95,114 @@ public final class ItemMap {
     public @Nullable RingItem item(long hash) {
         ItemPage page = pages.of(hash);
         int slot = page.find(hash);
-        return slot < 0 ? null : page.topics[slot];
+        return slot < 0 ? null : itemAt(page, slot);
+    }
+
+    RingItem itemAt(ItemPage page, int slot) {
+        RingItem item = page.object(slot);
+        if (item != null) {
+            return item;
+        }
+        enqueue(page, slot);
+        return page.unpack(slot);
+    }
+
+    private void enqueue(ItemPage page, int slot) {
+        if ((page.place(slot) & Place.QUEUED) == 0) {
+            page.setPlace(slot, page.place(slot) | Place.QUEUED);
+            enqueue(page.hash(slot));
+        }
+    }
+
+    private void enqueue(long hash) {
+        if (unpackedCount == unpacked.length) {
+            unpacked = Arrays.copyOf(unpacked, 2 * unpackedCount + 16);
+        }
+        unpacked[unpackedCount++] = hash;
+    }
+
+    /** Packs the plain topics that are objects. Nobody may be using one, unless it is {@linkplain Topic#pin pinned}. */
+    public void packIdle() {
+        for (int i = 0; i < unpackedCount; i++) {
+            ItemPage page = pages.of(unpacked[i]);
+            int slot = page.find(unpacked[i]);
+            if (slot >= 0) {
+                pack(page, slot);
+            }
+        }
+        unpackedCount = 0;
+    }
+
+    private void pack(ItemPage page, int slot) {
+        if (page.object(slot) instanceof Topic topic && topic.isPackable()) {
+            heapBytes -= page.heapBytes;
+            page.pack(slot, topic, scratch);
+            heapBytes += page.heapBytes;
+        }
+        page.setPlace(slot, page.place(slot) & ~Place.QUEUED);
     }
 
     /** Of the item's last change, or 0 if the hash holds none. */
     public long stampOf(long hash) {
         ItemPage page = pages.of(hash);
         int slot = page.find(hash);
-        return slot < 0 ? 0 : page.stamps[slot];
+        return slot < 0 ? 0 : page.stamp(slot);
     }
 
     /**
-     * Brings the appends and their topics into the CPU's cache together, for the reason in {@link ItemPage#prefetch}. Each step of
-     * the search has a loop of its own, since it needs what the one before has read.
+     * Brings the appends and their topics into the CPU's cache together. Serving them would miss them one after another, while
+     * these loops are short enough for many misses to overlap. Each step has its own, since it needs what the one before has read.
      */
     public void prefetch(List<Append> appends) {
         ItemPage[] homes = new ItemPage[appends.size()];
-        @Nullable RingItem[] found = new RingItem[homes.length];
         for (Append append : appends) {
             prefetched += append.touch();
         }
         for (int i = 0; i < homes.length; i++) {
             homes[i] = pages.of(appends.get(i).hash());
         }
-        for (ItemPage page : homes) {
-            prefetched += page.touchHashes();
+        for (int i = 0; i < homes.length; i++) {
+            prefetched += homes[i].touchSlots(appends.get(i).hash());
         }
         int[] slots = new int[homes.length];
         for (int i = 0; i < homes.length; i++) {
             slots[i] = homes[i].find(appends.get(i).hash());
         }
         for (int i = 0; i < homes.length; i++) {
-            if (slots[i] >= 0) {
-                found[i] = homes[i].topics[slots[i]];
-                prefetched += homes[i].touch(slots[i]);
-            }
-        }
-        for (RingItem item : found) {
-            prefetched += item instanceof Topic topic ? topic.touch() : 0;
+            prefetched += slots[i] < 0 ? 0 : homes[i].touch(slots[i]);
         }
     }
 
     /** Adds, replaces or restamps. A topic that has changed must be put again, for its size to be counted. */
-    public void put(RingItem topic, long stamp) {
-        if (topic instanceof Topic each) {
-            mayNeedUpkeep |= each.needsUpkeep();
-            if (each.isChanging()) {
-                changing.put(each.hash(), each);
+    public void put(RingItem item, long stamp) {
+        put(item, stamp, /* packs= */ false);
+    }
+
+    private void put(RingItem item, long stamp, boolean packs) {
+        if (item instanceof Topic topic) {
+            topic.pinIfLookedAfter();
+            mayNeedUpkeep |= topic.needsUpkeep();
+            if (topic.isChanging()) {
+                changing.put(topic.hash(), topic);
             } else if (!changing.isEmpty()) {
-                changing.remove(each.hash());
+                changing.remove(topic.hash());
             }
-        } else if (ItemKind.of(topic).index == ItemKind.Index.KEPT) {
-            indexOf(ItemKind.of(topic)).compute(topic.hash(), (hash, earlier) -> topic.isDeleted() ? null : topic);
+        } else if (ItemKind.of(item).index == ItemKind.Index.KEPT) {
+            indexOf(ItemKind.of(item)).compute(item.hash(), (hash, earlier) -> item.isDeleted() ? null : item);
         }
-        ItemPage page = pages.of(topic.hash());
+        ItemPage page = pages.of(item.hash());
         addToTotals(page, -1);
-        page.put(topic, stamp);
+        int slot = page.put(item, stamp);
         addToTotals(page, 1);
+        if (packs) {
+            page.setPlace(slot, page.place(slot) & ~Place.UNLISTED);
+            pack(page, slot);
+        } else if (item instanceof Topic) {
+            enqueue(page, slot);
+        }
         if (page.size >= ItemPage.CAPACITY) {
-            pages.cutAt(page.hashes[page.size / 2]);
+            // Items that arrive in order leave their pages nearly full.
+            pages.cutAt(page.hash(slot == page.size - 1 ? page.size - page.size / 8 : page.size / 2));
         }
     }
 
@@ -162,7 +222,7 @@ public final class ItemMap {
         }
         for (ItemCodec.Stored each : run) {
             raiseFormatLevel(each.formatLevel());
-            put(each.item(), each.stamp());
+            put(each.item(), each.stamp(), /* packs= */ true);
         }
     }
 
@@ -189,32 +249,70 @@ public final class ItemMap {
     }
 
     /**
-     * Visits, in order, the range's topics with a stamp of at least {@code since}.
+     * Visits, in order, the range's topics with a stamp of at least {@code since}. It unpacks them all, which {@link #skim} doesn't.
      *
      * @return the last hash covered, which is the range's last unless the visitor stopped early
      */
     public long scan(HashRange range, long since, Visitor visitor) {
-        return scan(range, since, false, visitor);
+        return skim(range, view -> view.stamp() < since || visitor.visit(view.item(), view.stamp()));
     }
 
-    /** The same, and twice as quick for a visitor that reads all of each topic. */
-    public long scanWhole(HashRange range, long since, Visitor visitor) {
-        return scan(range, since, true, visitor);
+    /** The same for a visitor that needs few of the topics whole. It returns whether to go on. */
+    public long skim(HashRange range, Predicate<ItemView> visitor) {
+        return skim(range, null, visitor);
     }
 
-    private long scan(HashRange range, long since, boolean prefetch, Visitor visitor) {
+    /** The same, but it passes over those that an earlier visitor has {@linkplain ItemView#markUnlisted marked} for equal prefixes. */
+    public long skimListed(HashRange range, List<String> unlistedPrefixes, Predicate<ItemView> visitor) {
+        return skim(range, unlistedPrefixes.isEmpty() ? null : unlistedPrefixes, visitor);
+    }
+
+    private long skim(HashRange range, @Nullable List<String> unlistedPrefixes, Predicate<ItemView> visitor) {
+        ItemView view = new ItemView(this);
+        long passedOver = unlistedPrefixes == null ? 0 : Place.UNLISTED;
         for (ItemPage page : pages.over(range)) {
-            int first = page.firstAtOrAfter(range.first());
-            for (int slot = first; slot < page.size && page.hashes[slot] <= range.last(); slot++) {
-                if (prefetch && (slot - first) % ItemPage.PREFETCHED == 0) {
-                    page.prefetch(slot, since);
+            if (unlistedPrefixes != null) {
+                page.markUnlistedBy(unlistedPrefixes);
+                if (page.unlisted == page.size) {
+                    continue;
                 }
-                if (page.stamps[slot] >= since && !visitor.visit(page.topics[slot], page.stamps[slot])) {
-                    return page.hashes[slot];
+            }
+            view.page = page;
+            int end = page.firstAfter(range.last());
+            for (view.slot = page.firstAtOrAfter(range.first()); view.slot < end; view.slot++) {
+                if ((page.place(view.slot) & passedOver) == 0 && !visitor.test(view)) {
+                    return view.hash();
                 }
             }
         }
         return range.last();
+    }
+
+    /** Adds the range's items with a stamp of at least {@code since} to the run until it is full, and returns the last hash covered. */
+    public long write(HashRange range, long since, ItemRun run) {
+        for (ItemPage page : pages.over(range)) {
+            int first = page.firstAtOrAfter(range.first());
+            if (first == 0 && run.doesUpkeep()) {
+                page.trim();
+            }
+            for (int slot = first, end = page.firstAfter(range.last()); slot < end; slot++) {
+                if (page.stamp(slot) >= since && !write(page, slot, run)) {
+                    return page.hash(slot);
+                }
+            }
+        }
+        return range.last();
+    }
+
+    private boolean write(ItemPage page, int slot, ItemRun run) {
+        if (run.mayCopy(page, slot)) {
+            ItemCodec.write(page, slot, run.formatLevel, run.out);
+        } else {
+            RingItem item = itemAt(page, slot);
+            run.visitor.visit(item, page.stamp(slot));
+            ItemCodec.write(item, page.stamp(slot), run.formatLevel, run.out);
+        }
+        return run.added();
     }
 
     /** False only if no topic {@linkplain Topic#needsUpkeep needs it}, which saves looking for one. */
@@ -227,7 +325,7 @@ public final class ItemMap {
         long newest = 0;
         for (ItemPage page : pages.over(HashRange.ALL)) {
             for (int slot = 0; slot < page.size; slot++) {
-                newest = Math.max(newest, page.stamps[slot]);
+                newest = Math.max(newest, page.stamp(slot));
             }
         }
         return newest;
@@ -292,6 +390,7 @@ public final class ItemMap {
         removed.tombstoneBytes = tombstoneBytes(range);
         tombstoneBytes -= removed.tombstoneBytes;
         removed.formatLevel = formatLevel;
+        removed.enqueueAll(range, this);
         indexes.forEach((kind, index) -> {
             removed.indexOf(kind).putAll(within(index, range));
             within(index, range).clear();
@@ -310,11 +409,18 @@ public final class ItemMap {
         pages.take(range, other.pages);
         mayNeedUpkeep |= other.mayNeedUpkeep;
         raiseFormatLevel(other.formatLevel);
+        enqueueAll(range, other);
 
         indexes.values().forEach(index -> within(index, range).clear());
         other.indexes.forEach((kind, index) -> indexOf(kind).putAll(within(index, range)));
         within(changing, range).clear();
         changing.putAll(within(other.changing, range));
+    }
+
+    private void enqueueAll(HashRange range, ItemMap other) {
+        Arrays.stream(other.unpacked, 0, other.unpackedCount)
+                .filter(range::contains)
+                .forEach(this::enqueue);
     }
 
     private TreeMap<Long, RingItem> indexOf(ItemKind kind) {

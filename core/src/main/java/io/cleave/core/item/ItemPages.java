@@ -62,7 +62,12 @@ final class ItemPages {
     }
 
     private int placeOf(long hash) {
-        int found = Arrays.binarySearch(starts, 0, pages.size(), hash);
-        return found >= 0 ? found : -found - 2;
+        // A search without branches, since a processor can't guess those.
+        int place = 0;
+        for (int left = pages.size(); left > 1; left -= left >>> 1) {
+            int middle = place + (left >>> 1);
+            place = starts[middle] <= hash ? middle : place;
+        }
+        return place;
     }
 }

@@ -238,6 +238,7 @@ public final class Owner implements Logs.Listener {
             checkpointer.cutEntry();
         }
         state.log.checkIfWanted();
+        state.topics.packIdle();
         if (checkpointer.dueAtNanos() > now) {
             wakeAt = Math.min(wakeAt, checkpointer.dueAtNanos());
         }

@@ -58,8 +58,10 @@ final class TopicCounter {
     void scanSlice() {
         HashRange range = unscanned.remove();
         visited = 0;
-        long last = topics.scan(range, 0, (item, stamp) -> {
-            if (item instanceof Topic topic && !topic.isDeleted() && topic.partition() == 0) {
+        long last = topics.skim(range, view -> {
+            if (!view.mayBePartitioned()) {
+                add(view.name(), 1);
+            } else if (view.item() instanceof Topic topic && !topic.isDeleted() && topic.partition() == 0) {
                 add(topic.name(), topic.partitioning().target());
             }
             return ++visited < TOPICS_PER_STEP;

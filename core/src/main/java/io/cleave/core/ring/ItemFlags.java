@@ -26,6 +26,9 @@ public final class ItemFlags {
     /** A topic with settings, or with a start that has been moved. */
     public static final int HAS_SETTINGS = 0x0040;
 
+    /** A topic whose producers are stored in blocks. Only the long header can have it. */
+    public static final int HAS_CROWD = 0x0080;
+
     /** An item with a record of who has lately asked for changes to it. */
     public static final int HAS_CHANGES = 0x0100;
 

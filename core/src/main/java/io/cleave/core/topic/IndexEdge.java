@@ -39,7 +39,11 @@ final class IndexEdge {
     IndexEdge(ByteReader in) {
         lastLog = in.varint();
         unfolded = in.int8();
-        pointers = ByteWriter.continuing(in.sized());
+        int length = in.count();
+        // It is usually read in order to take one more pointer.
+        int room = length + LONG_POINTER_BYTES;
+        pointers = new ByteWriter(length <= SMALL_BYTES ? Math.min(room, SMALL_BYTES) : room);
+        in.copyTo(pointers, length);
     }
 
     void writeTo(ByteWriter out) {
@@ -50,8 +54,8 @@ final class IndexEdge {
         return pointers.capacity();
     }
 
-    int touch() {
-        return pointers.touch();
+    int packedBytes() {
+        return pointers.size();
     }
 
     byte[] copyOfPointers() {

@@ -16,7 +16,7 @@ public record KnownProducers(Outcome outcome, List<Producer> producers) {
         TopicTransactions transactions = topic.transactions();
         return new KnownProducers(
                 Outcome.OK,
-                Arrays.stream(topic.producers)
+                topic.producers.all().stream()
                         .map(each -> new Producer(
                                 each.id,
                                 each.epoch,

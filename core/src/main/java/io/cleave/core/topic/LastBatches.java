@@ -11,7 +11,8 @@ import java.util.Arrays;
  * because kafkajs gives those of a failed request to whichever records it sends next.
  */
 final class LastBatches {
-    static final int HEAP_BYTES = 104;
+    static final int HEAP_BYTES = 96;
+    static final int PACKED_BYTES = 32;
 
     // In place of a timestamp: it wasn't stored, or the producer has been seen to send equal batches, so that contents
     // show nothing.
@@ -38,22 +39,22 @@ final class LastBatches {
     /** No record of these batches is stamped later. */
     private final long stampedBy;
 
-    /** By so much that is too late, since another producer's record has set it. The log lacks this, so an heir begins with 0. */
-    private final int excessMillis;
-
-    // A bit for each batch that has been refused as renumbered, and the last refusal. Each owner notes these afresh.
-    private byte refused;
-    private byte lastRefused;
-    private short lastRefusedEpoch;
-
     private LastBatches(int[] pairs, long stampedBy) {
-        this(pairs, stampedBy, 0);
-    }
-
-    private LastBatches(int[] pairs, long stampedBy, int excessMillis) {
-        this.excessMillis = excessMillis;
         this.pairs = pairs;
         this.stampedBy = stampedBy;
+    }
+
+    static LastBatches readBriefly(int records, long aboutMillis, ByteReader in) {
+        return new LastBatches(new int[] {records, in.int32()}, aboutMillis + in.signedVarint());
+    }
+
+    /** Says whether it has just one batch, of so many records, and has been written. */
+    boolean writeBriefly(long records, long aboutMillis, ByteWriter out) {
+        if (pairs.length != 2 || pairs[0] != records) {
+            return false;
+        }
+        out.int32(pairs[1]).signedVarint(stampedBy - aboutMillis);
+        return true;
     }
 
     static LastBatches read(ByteReader in) {
@@ -85,38 +86,34 @@ final class LastBatches {
         return pairs.length == 0;
     }
 
+    boolean isFull() {
+        return pairs.length == 2 * KEPT;
+    }
+
     /** @param batchStampedBy no record of this batch is stamped later */
     LastBatches followedBy(AppendRecord record, long batchStampedBy) {
         if (record.digest() == Append.NO_DIGEST) {
             return NONE;
         }
-        int[] later =
-                Arrays.copyOf(new int[] {record.records(), record.digest()}, Math.min(pairs.length + 2, 2 * KEPT));
+        int[] later = new int[Math.min(pairs.length + 2, 2 * KEPT)];
+        later[0] = record.records();
+        later[1] = record.digest();
         System.arraycopy(pairs, 0, later, 2, later.length - 2);
         if (repeatsItselfWith(record)) {
             return new LastBatches(later, REPEATS_ITSELF);
         }
-        long own = isEmpty() ? batchStampedBy : Math.max(batchStampedBy, stampedBy - excessMillis);
-        long excess = Math.max(0, record.maxTimestamp() - own);
-        return new LastBatches(later, record.maxTimestamp(), (int) Math.min(excess, Integer.MAX_VALUE));
+        // A replay has only the topic's highest timestamp, which another producer's record may have set.
+        long own = isEmpty() ? batchStampedBy : Math.max(batchStampedBy, stampedBy);
+        return new LastBatches(later, Math.min(own, record.maxTimestamp()));
     }
 
     LastBatches beforeEpochOf(AppendRecord first) {
         return repeatsItselfWith(first) ? new LastBatches(NONE.pairs, REPEATS_ITSELF) : NONE;
     }
 
-    /**
-     * Whether the batch may be one of these. A producer that hears the refusal raises its epoch again, so if the same records come after
-     * that, the application has sent them anew, and they are taken.
-     */
-    boolean refuses(Append append) {
-        int batch = append.maxTimestamp() <= stampedBy - excessMillis ? bitOf(append.records(), append.digest()) : 0;
-        if ((batch & ~refused) != 0) {
-            refused = (byte) (refused | batch);
-            lastRefused = (byte) batch;
-            lastRefusedEpoch = (short) append.producerEpoch();
-        }
-        return batch != 0 && batch == lastRefused && append.producerEpoch() <= lastRefusedEpoch;
+    /** A bit for the one of these that the batch may be, or 0. */
+    int possibleOriginalOf(Append append) {
+        return append.maxTimestamp() <= stampedBy ? bitOf(append.records(), append.digest()) : 0;
     }
 
     /** Refusing such a producer would raise its epoch for its other partitions, whose next batches would be refused in turn. */

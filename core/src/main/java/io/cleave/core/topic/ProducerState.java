@@ -15,24 +15,18 @@ final class ProducerState {
     private static final int SEQUENCE_MASK = Integer.MAX_VALUE;
 
     static final long MEMORY_SECONDS = Duration.ofDays(1).toSeconds();
-    private static final long MINUTE_NANOS = Duration.ofMinutes(1).toNanos();
-    private static final long WATCH_MINUTES = 60;
-    private static final long WATCH_MINUTES_IN_A_CROWD = Append.SURELY_REMEMBERED.toMinutes() + 1;
-    private static final long UNWATCHED = Long.MIN_VALUE;
+    private static final long[] NO_RUNS = {};
 
     final long id;
     final int epoch;
     private long written;
     private long lastWriteSeconds;
 
-    /** Since when this owner has watched it stay silent. Each owner watches afresh, so it is never written anywhere. */
-    private long watchedSinceMinute = UNWATCHED;
-
     /**
      * Pairs of (records written before, offset), one for each stretch that no other producer interrupted. A topic's
      * only writer needs just one pair.
      */
-    private long[] runs = new long[0];
+    private long[] runs = NO_RUNS;
 
     private LastBatches lastBatches = LastBatches.NONE;
 
@@ -41,8 +35,9 @@ final class ProducerState {
         this.epoch = epoch;
     }
 
-    ProducerState(ByteReader in) {
-        id = in.int64();
+    /** Reads what {@link #writeWithoutId} wrote. */
+    ProducerState(long id, ByteReader in) {
+        this.id = id;
         int flaggedEpoch = (int) in.varint();
         boolean hasDigests = flaggedEpoch >= AppendRecord.HAS_DIGESTS;
         epoch = flaggedEpoch - (hasDigests ? AppendRecord.HAS_DIGESTS : 0);
@@ -56,8 +51,11 @@ final class ProducerState {
     }
 
     void writeTo(ByteWriter out, int formatLevel) {
-        out.int64(id)
-                .varint(epoch + (hasDigests() ? AppendRecord.HAS_DIGESTS : 0))
+        writeWithoutId(out.int64(id), formatLevel);
+    }
+
+    void writeWithoutId(ByteWriter out, int formatLevel) {
+        out.varint(epoch + (hasDigests() ? AppendRecord.HAS_DIGESTS : 0))
                 .varint(written)
                 .varint(lastWriteSeconds)
                 .varint(runs.length / 2);
@@ -69,12 +67,47 @@ final class ProducerState {
         }
     }
 
+    /** @param in ends where the state does */
+    static ProducerState readBriefly(long id, ProducerBlock.Base base, ByteReader in) {
+        ProducerState state = new ProducerState(id, 0);
+        state.lastWriteSeconds = base.seconds() + in.signedVarint();
+        state.runs = new long[] {0, base.offset() + in.signedVarint()};
+        state.written = in.remaining() == 0 ? 1 : in.varint();
+        if (in.remaining() > 0) {
+            state.lastBatches = LastBatches.readBriefly((int) state.written, state.lastWriteSeconds * 1000, in);
+        }
+        return state;
+    }
+
+    /**
+     * Most of a large crowd came, wrote once and left. That takes only a time and an offset, then the number of records unless the state
+     * could end with 1, and then any digest with its time. Says whether this is such a producer. If not, what it has written is void.
+     */
+    boolean writeBriefly(ProducerBlock.Base base, ByteWriter out) {
+        if (epoch != 0 || runs.length != 2 || runs[0] != 0) {
+            return false;
+        }
+        out.signedVarint(lastWriteSeconds - base.seconds()).signedVarint(runs[1] - base.offset());
+        if (written != 1 || hasDigests()) {
+            out.varint(written);
+        }
+        return !hasDigests() || lastBatches.writeBriefly(written, lastWriteSeconds * 1000, out);
+    }
+
     boolean hasDigests() {
         return !lastBatches.isEmpty();
     }
 
-    int touch() {
-        return runs.length;
+    /** The offset after its last record, or 0 if it has none in this epoch. */
+    long endOfLastWrite() {
+        int last = runs.length - 2;
+        return last < 0 ? 0 : runs[last + 1] + written - runs[last];
+    }
+
+    /** Whether it would have more to remember after a batch at that offset. */
+    boolean growsWith(Append append, long offset) {
+        return (runs.length < 2 * RUNS_KEPT && endOfLastWrite() != offset)
+                || (append.digest() != Append.NO_DIGEST && !lastBatches.isFull());
     }
 
     int lastSequence() {
@@ -85,20 +118,8 @@ final class ProducerState {
         return lastWriteSeconds;
     }
 
-    /**
-     * Whether it may be forgotten. The wall clock only says when to start watching it, and the silence that follows is
-     * timed by the monotonic one. Otherwise an heir with a wrong clock would forget it just as its retries arrive.
-     */
-    boolean hasExpired(long wallSeconds, long nowNanos, boolean crowded) {
-        if (!crowded && Math.abs(wallSeconds - lastWriteSeconds) <= MEMORY_SECONDS) {
-            return false;
-        }
-        // In whole minutes, so that a crowd expires in batches, each of which costs a rewrite of the topic.
-        long minute = Math.floorDiv(nowNanos, MINUTE_NANOS);
-        if (watchedSinceMinute == UNWATCHED) {
-            watchedSinceMinute = minute;
-        }
-        return minute - watchedSinceMinute >= (crowded ? WATCH_MINUTES_IN_A_CROWD : WATCH_MINUTES);
+    boolean isOld(long wallSeconds) {
+        return !PushedOut.isRecent(lastWriteSeconds, wallSeconds);
     }
 
     /** Null if the batch is this producer's next; otherwise the answer that it gets instead of being stored. */
@@ -168,10 +189,12 @@ final class ProducerState {
     /**
      * For the first batch of a later epoch. Java and librdkafka raise their epoch when a batch fails, and send those behind it again under
      * new numbers, even if they are stored. Equal new records look the same, so such a batch is neither stored nor confirmed.
+     * Returns a bit for the one of its last batches that this may be, or 0.
      */
-    boolean refusesAsRenumbered(Append append) {
+    int possibleOriginalOf(Append append) {
         return append.maxTimestamp() / 1000 <= lastWriteSeconds + TopicProducers.SKEW_SECONDS
-                && lastBatches.refuses(append);
+                ? lastBatches.possibleOriginalOf(append)
+                : 0;
     }
 
     void wrote(AppendRecord record, long seconds) {
@@ -182,7 +205,7 @@ final class ProducerState {
         long offset = record.offset();
         written += record.resumedAt();
         int last = runs.length - 2;
-        if (last < 0 || runs[last + 1] + written - runs[last] != offset) {
+        if (last < 0 || endOfLastWrite() != offset) {
             if (runs.length < 2 * RUNS_KEPT) {
                 runs = Arrays.copyOf(runs, runs.length + 2);
             } else {
@@ -194,6 +217,5 @@ final class ProducerState {
         written += record.records();
         lastBatches = lastBatches.followedBy(record, batchStampedBy);
         lastWriteSeconds = seconds;
-        watchedSinceMinute = UNWATCHED;
     }
 }

@@ -40,6 +40,6 @@ record RareParts(
     }
 
     private RareParts orNone() {
-        return equals(NONE) ? NONE : this;
+        return counters == null && transactions == null && pushedOut == null && emptiedFrom < 0 ? NONE : this;
     }
 }

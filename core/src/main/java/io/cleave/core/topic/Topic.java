@@ -21,19 +21,19 @@ import org.jspecify.annotations.Nullable;
  * A topic's metadata: all that moves in a split. The records stay in the logs that they were written to. A topic with
  * several partitions has one of these for each, at hashes of their own. {@link TopicCodec} stores it, and {@link
  * TopicProducers} judges its batches.
+ *
+ * <p>Most topics are objects only while they are being used, and are {@linkplain PackedTopic packed} at the end of the node's turn.
+ * Whoever keeps one for longer must {@link #pin} it.
  */
 public final class Topic implements RingItem {
 
     /** Its objects' headers and fields and its slot in a page, with the 8-byte references that ZGC uses. */
-    private static final int BASE_HEAP_BYTES = 336;
+    private static final int BASE_HEAP_BYTES = 368;
 
     /** Tombstones are limited by their number, and a deletion must free memory, so this much of their record isn't counted. */
     private static final int TOMBSTONES_FREE_HEAP_BYTES = 640;
 
-    private static final int HEAP_BYTES_PER_PRODUCER = 128;
-
-    /** A writer or two, and their restarts. The number of topics bounds what these take. */
-    private static final int FEW_PRODUCERS = 4;
+    private static final String STALE = "a topic was kept beyond its turn without being pinned";
 
     private final String name;
     private final long hash;
@@ -43,11 +43,10 @@ public final class Topic implements RingItem {
     final IndexEdge index;
     Partitioning partitioning = Partitioning.SINGLE;
 
-    /** In the order of their ids. */
-    ProducerState[] producers = TopicProducers.NONE;
+    Producers producers = Producers.NONE;
 
-    /** Whether some producer has had digests of its batches, which take memory. */
-    boolean hasDigests;
+    @Nullable
+    ProducerWatch watch;
 
     long end;
     long maxTimestamp = -1;
@@ -76,6 +75,11 @@ public final class Topic implements RingItem {
     /** It passes from one life of the name to the next. */
     @Nullable
     ChangeRecord changes;
+
+    private boolean isPinned;
+
+    /** Its bytes have taken its place, so a change to it would be lost. */
+    private boolean isStale;
 
     Topic(PartitionRef ref, boolean deleted, IndexEdge index) {
         name = ref.topic();
@@ -148,6 +152,7 @@ public final class Topic implements RingItem {
 
     @Override
     public long hash() {
+        assert !isStale : STALE;
         return hash;
     }
 
@@ -156,11 +161,50 @@ public final class Topic implements RingItem {
         return deleted;
     }
 
-    /** An estimate. An empty topic counts as much as one with a producer and a few batches, since it will have them. */
+    /** Keeps this object in its map for as long as the topic stays there. */
+    public void pin() {
+        Invariant.check(!isStale, STALE);
+        isPinned = true;
+    }
+
+    /** For its map, whenever it has changed. Background work keeps topics with these parts, and may outlast the part. */
+    public void pinIfLookedAfter() {
+        Invariant.check(!isStale, STALE);
+        isPinned |= archive != null || ages != null || family != null || hasOwnSettings();
+    }
+
+    /** Whether it is plain, so that it may be held as a {@link PackedTopic}. */
+    public boolean isPackable() {
+        return isPlain() && packedHeapBytes() <= PackedTopic.MAX_BYTES;
+    }
+
+    /** For its map. */
+    public void hasBeenPacked() {
+        isStale = true;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // There is only one without parts.
+    private boolean isPlain() {
+        return !isPinned
+                && !deleted
+                && rare == RareParts.NONE
+                && changes == null
+                && family == null
+                && !needsUpkeep()
+                && !isChanging();
+    }
+
+    /**
+     * An estimate, which for a plain topic is that of its bytes. An empty topic counts as much as one with a producer and a few
+     * batches, since it will have them.
+     */
     @Override
     public int heapBytes() {
+        if (isPackable()) {
+            return packedHeapBytes();
+        }
         int contents = Math.max(IndexEdge.SMALL_BYTES, index.heapBytes())
-                + Math.max(1, producers.length) * heapBytesPerProducer()
+                + producers.heapBytes(/* isPacked= */ false)
                 + settings.heapBytes()
                 + (family == null ? 0 : family.heapBytes())
                 + (ages == null ? 0 : ages.heapBytes())
@@ -172,25 +216,34 @@ public final class Topic implements RingItem {
                 + (deleted ? Math.max(0, record - TOMBSTONES_FREE_HEAP_BYTES) : contents + record);
     }
 
-    public int heapBytesPerProducer() {
-        return HEAP_BYTES_PER_PRODUCER + (hasDigests ? LastBatches.HEAP_BYTES : 0);
+    private int packedHeapBytes() {
+        return PackedTopic.BASE_BYTES
+                + name.length()
+                + Math.max(IndexEdge.SMALL_BYTES, index.packedBytes())
+                + producers.heapBytes(/* isPacked= */ true);
     }
 
-    /** The part of {@link #heapBytes} that is for producers beyond the first few. */
+    /** The part of {@link #heapBytes} that is for more producers than a few. */
     public int crowdHeapBytes() {
-        return Math.max(0, producers.length - FEW_PRODUCERS) * heapBytesPerProducer();
+        return producers instanceof ProducerCrowd ? producers.heapBytes(/* isPacked= */ false) : 0;
     }
 
     /** Whether one more would add nothing to {@link #crowdHeapBytes}. */
     public boolean hasFewProducers() {
-        return producers.length < FEW_PRODUCERS;
+        return producers.size() < Producers.FEW;
     }
 
     /** Whether storing the batch would add a producer beyond the first, and so take memory that isn't counted yet. */
     public boolean wouldGainProducer(Append append) {
         return append.producer() != Append.NO_PRODUCER
-                && producers.length > 0
-                && TopicProducers.indexOf(producers, append.producer()) < 0;
+                && producers.size() > 0
+                && producers.find(append.producer()) == null;
+    }
+
+    /** Whether it would take such memory for a known producer. Those of a crowd count only with what they have so far. */
+    public boolean wouldGrowProducer(Append append) {
+        ProducerState known = producers instanceof ProducerCrowd ? producers.find(append.producer()) : null;
+        return known != null && known.growsWith(append, end);
     }
 
     public PartitionRef ref() {
@@ -296,6 +349,7 @@ public final class Topic implements RingItem {
     }
 
     public long end() {
+        assert !isStale : STALE;
         return end;
     }
 
@@ -358,10 +412,11 @@ public final class Topic implements RingItem {
 
     /** Whether its owner may have to look at it now and then, for its retention, for compaction or for a transaction. */
     public boolean needsUpkeep() {
-        return archive != null
-                || stableFrom(0) < end
-                || ages != null
-                || (settings.version() > 0 && !settings.values().isEmpty());
+        return archive != null || stableFrom(0) < end || ages != null || hasOwnSettings();
+    }
+
+    private boolean hasOwnSettings() {
+        return settings.version() > 0 && !settings.values().isEmpty();
     }
 
     public boolean hasRecordsToDeleteBefore(long offset) {
@@ -400,6 +455,11 @@ public final class Topic implements RingItem {
         return TopicProducers.answerWithoutStoring(this, append);
     }
 
+    /** For a batch that would be stored: whether the topic can't remember any more about its producers. */
+    public boolean lacksRoomFor(Append append, int formatLevel) {
+        return TopicProducers.lacksRoomFor(this, append, formatLevel);
+    }
+
     /** Adds the batch to the log, with any index nodes that it fills, and returns its offset. */
     public long store(Append append, OwnLog log, long wallMillis) {
         AppendRecord record = new AppendRecord(
@@ -410,7 +470,7 @@ public final class Topic implements RingItem {
                 append.producerEpoch(),
                 Math.max(maxTimestamp, append.maxTimestamp()),
                 append.digest(),
-                append.resumes() && !append.isFirst() && TopicProducers.indexOf(producers, append.producer()) < 0
+                append.resumes() && !append.isFirst() && producers.find(append.producer()) == null
                         ? append.sequence()
                         : 0);
         int bytes = append.batch().remaining();
@@ -433,6 +493,7 @@ public final class Topic implements RingItem {
 
     /** The owner and its heirs both go through here, so what a replay stores can't come out differently. */
     private void apply(AppendRecord record, long stampedBy, int batchBytes, RecordPosition position, long wallMillis) {
+        Invariant.check(!isStale, STALE);
         Invariant.check(record.offset() == end, "a topic's offsets have a gap or an overlap");
         index.add(end, position);
         end += record.records();
@@ -440,8 +501,7 @@ public final class Topic implements RingItem {
         TopicRetention.countSize(this);
         maxTimestamp = record.maxTimestamp();
         if (record.producer() != Append.NO_PRODUCER) {
-            TopicProducers.writerOf(this, record).wrote(record, stampedBy, wallMillis / 1000);
-            hasDigests |= record.digest() != Append.NO_DIGEST;
+            TopicProducers.noteWrite(this, record, stampedBy, wallMillis / 1000);
         }
     }
 
@@ -469,11 +529,6 @@ public final class Topic implements RingItem {
     /** No retry of a batch at these offsets will be confirmed. The topic must then be written whole. */
     public void disown(long from, long to) {
         TopicProducers.endEpochsOfWriters(this, from, to);
-    }
-
-    /** For {@code ItemPage.prefetch}. The result means nothing. */
-    public int touch() {
-        return name.length() + index.touch() + (producers.length == 0 ? 0 : producers[0].touch());
     }
 
     boolean hasForgotten() {

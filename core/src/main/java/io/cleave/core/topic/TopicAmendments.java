@@ -1,5 +1,6 @@
 package io.cleave.core.topic;
 
+import io.cleave.core.ring.ItemFlags;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.MalformedException;
@@ -39,12 +40,12 @@ public final class TopicAmendments {
 
     /** Whether {@link #writeWithoutProducers} is allowed and worthwhile. A topic that has producers has been stored before. */
     public static boolean mayOmitProducers(Topic topic, OwnLog log) {
-        return topic.producers.length >= MANY_PRODUCERS && log.formatLevel() >= FormatLevel.FIFTH;
+        return topic.producers.size() >= MANY_PRODUCERS && log.formatLevel() >= FormatLevel.FIFTH;
     }
 
     /** For a topic whose producers are as the log has them. */
     public static void writeWithoutProducers(Topic topic, OwnLog log) {
-        int flags = topic.flags(log.formatLevel());
+        int flags = topic.flags(log.formatLevel()) & ~ItemFlags.HAS_CROWD;
         ByteWriter out = log.begin(RecordKind.AMENDED).int64(topic.hash()).varint(flags);
         TopicCodec.writeBody(topic, /* withProducers= */ false, out, flags, log.formatLevel());
         log.end();
@@ -58,7 +59,6 @@ public final class TopicAmendments {
         }
         Topic amended = TopicCodec.read(earlier.hash(), earlier.name(), (int) flags, in);
         amended.producers = earlier.producers;
-        amended.hasDigests = earlier.hasDigests;
         amended.rare = amended.rare.withPushedOut(earlier.rare.pushedOut());
         return amended;
     }

@@ -1,5 +1,7 @@
 package io.cleave.core.topic;
 
+import static io.cleave.core.ring.ItemFlags.HAS_CROWD;
+import java.util.List;
 import static io.cleave.core.ring.ItemFlags.DELETED;
 import static io.cleave.core.ring.ItemFlags.HAS_ABORTS;
 import static io.cleave.core.ring.ItemFlags.HAS_ARCHIVE;
@@ -41,7 +43,11 @@ public final class TopicCodec {
             | HAS_ABORTS
             | HAS_MARKS
             | HAS_FED_OFFSET
-            | HAS_CURSOR;
+            | HAS_CURSOR
+            | HAS_CROWD;
+
+    /** The first format level that stores a {@link ProducerCrowd} as it is held. */
+    static final int CROWD_LEVEL = FormatLevel.SIXTH + 1;
 
     /** From level 6 on, a bit in the time of the last forgotten write says that {@link PushedOut} follows. */
     private static final long HAS_TRACES = 1L << 55;
@@ -53,6 +59,15 @@ public final class TopicCodec {
     private TopicCodec() {}
 
     public static Topic read(long hash, String name, int flags, ByteReader in) {
+        Topic topic = readTrusted(hash, name, flags, in);
+        if ((flags & HAS_CROWD) != 0) {
+            ((ProducerCrowd) topic.producers).check();
+        }
+        return topic;
+    }
+
+    /** For bytes that this process has written. */
+    static Topic readTrusted(long hash, String name, int flags, ByteReader in) {
         long life = in.int64();
         int partition = (flags & PARTITIONED) != 0 ? (int) in.varint() : 0;
         Partitioning partitioning =
@@ -101,15 +116,19 @@ public final class TopicCodec {
         topic.end = in.varint();
         topic.bytesAppended = in.varint();
         topic.maxTimestamp = in.signedVarint();
-        topic.producers = new ProducerState[in.count()];
-        for (int i = 0; i < topic.producers.length; i++) {
-            topic.producers[i] = new ProducerState(in);
-            topic.hasDigests |= topic.producers[i].hasDigests();
-            if (i > 0 && topic.producers[i].id <= topic.producers[i - 1].id) {
+        topic.producers = (flags & HAS_CROWD) != 0 ? ProducerCrowd.read(in) : readEachProducer(in);
+        return topic;
+    }
+
+    private static Producers readEachProducer(ByteReader in) {
+        ProducerState[] states = new ProducerState[in.count()];
+        for (int i = 0; i < states.length; i++) {
+            states[i] = new ProducerState(in.int64(), in);
+            if (i > 0 && states[i].id <= states[i - 1].id) {
                 throw new MalformedException("a topic's producers are out of order");
             }
         }
-        return topic;
+        return states.length > Producers.FEW ? ProducerCrowd.of(List.of(states)) : new FewProducers(states);
     }
 
     static int flagsOf(Topic topic, int formatLevel) {
@@ -125,12 +144,13 @@ public final class TopicCodec {
                 | (CarrierMarks.in(topic) != null ? HAS_MARKS : 0)
                 | (topic.family instanceof FedOffset ? HAS_FED_OFFSET : 0)
                 | (topic.family instanceof CarrierCursor ? HAS_CURSOR : 0)
+                | (topic.producers instanceof ProducerCrowd && formatLevel >= CROWD_LEVEL ? HAS_CROWD : 0)
                 | (topic.hasForgotten() ? HAS_FORGOTTEN : 0);
     }
 
     static void writeBody(Topic topic, boolean withProducers, ByteWriter out, int flags, int formatLevel) {
         boolean isSixth = formatLevel >= FormatLevel.SIXTH;
-        ProducerState[] producers = withProducers ? topic.producers : TopicProducers.NONE;
+        Producers producers = withProducers ? topic.producers : Producers.NONE;
         PushedOut pushedOut = withProducers && isSixth ? topic.rare.pushedOut() : null;
         out.int64(topic.life);
         if ((flags & PARTITIONED) != 0) {
@@ -183,12 +203,11 @@ public final class TopicCodec {
         } else if (topic.family != null) {
             topic.family.writeTo(out);
         }
-        out.varint(topic.end)
-                .varint(topic.bytesAppended)
-                .signedVarint(topic.maxTimestamp)
-                .varint(producers.length);
-        for (ProducerState producer : producers) {
-            producer.writeTo(out, formatLevel);
+        out.varint(topic.end).varint(topic.bytesAppended).signedVarint(topic.maxTimestamp);
+        if ((flags & HAS_CROWD) != 0) {
+            ((ProducerCrowd) producers).writeTo(out);
+        } else {
+            producers.writeEach(out, formatLevel);
         }
     }
 }

@@ -1,5 +1,7 @@
 package io.cleave.core.topic;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,16 +13,24 @@ import org.jspecify.annotations.Nullable;
  * the {@link Topic}, since an object of its own would cost each topic memory and each append a cache miss.
  */
 final class TopicProducers {
-    static final ProducerState[] NONE = {};
-
     /** How far a client's clock may be ahead of a node's. */
     static final long SKEW_SECONDS = 60;
 
-    /** Keeps one topic's metadata well inside a log entry. */
-    private static final int MAX_PRODUCERS = 10_000;
+    /** Keeps one topic's metadata well inside a log entry, however much each of them has to remember. */
+    private static final int MAX_STORED_ONE_BY_ONE = 10_000;
+
+    /** Blocks go by their bytes instead. This bounds the time of a search for idle ones. */
+    private static final int MAX_IN_BLOCKS = 1 << 17;
+
+    // Newcomers are refused first, so that those who are known have room to go on.
+    private static final int MAX_BYTES_FOR_NEWCOMERS = 2048 << 10;
+    private static final int MAX_BYTES_FOR_GROWTH = 2304 << 10;
+    private static final int MAX_BYTES = 2560 << 10;
+
+    private static final int MAX_OPEN_TRANSACTIONS = 10_000;
 
     /** From here on silent producers are forgotten sooner, so that there is room before newcomers need it. */
-    private static final int CROWD = MAX_PRODUCERS / 2;
+    private static final int CROWD = 5000;
 
     private TopicProducers() {}
 
@@ -38,35 +48,50 @@ final class TopicProducers {
     }
 
     private static @Nullable Appended answerBySequence(Topic topic, Append append) {
-        ProducerState[] producers = topic.producers;
-        int known = indexOf(producers, append.producer());
-        if (known < 0 && !append.resumes() && mayBeFromForgottenProducer(topic, append)) {
+        ProducerState known = topic.producers.find(append.producer());
+        if (known == null && !append.resumes() && mayBeFromForgottenProducer(topic, append)) {
             return Appended.without(Outcome.UNKNOWN_PRODUCER);
         }
-        if (known < 0 && producers.length >= MAX_PRODUCERS) {
-            // Whoever was pushed out for it might be about to retry.
-            return Appended.without(Outcome.TOO_MANY_PRODUCERS);
-        }
-        if (known < 0 || producers[known].epoch < append.producerEpoch()) {
+        if (known == null || known.epoch < append.producerEpoch()) {
             if (ConditionalFirst.isOne(append.sequence())) {
-                boolean holds = known < 0
+                boolean holds = known == null
                         ? ConditionalFirst.holdsForStranger(append.sequence())
-                        : producers[known].meetsConditionOf(append);
+                        : known.meetsConditionOf(append);
                 return holds ? null : Appended.without(Outcome.OUT_OF_SEQUENCE);
             }
-            if (known >= 0
-                    && append.isFirst()
-                    && append.transaction() == null
-                    && producers[known].refusesAsRenumbered(append)) {
-                return Appended.UNPROVABLE_RETRY;
+            if (known != null && append.isFirst() && append.transaction() == null) {
+                int original = known.possibleOriginalOf(append);
+                if (original != 0 && watchOf(topic).refuses(append, original)) {
+                    return Appended.UNPROVABLE_RETRY;
+                }
             }
             // Otherwise a refused first batch could be overtaken by the one behind it.
-            Outcome refusal = known < 0 ? Outcome.FIRST_BATCH_MISSING : Outcome.OUT_OF_SEQUENCE;
-            return append.isFirst() || (known < 0 && append.resumes()) ? null : Appended.without(refusal);
+            Outcome refusal = known == null ? Outcome.FIRST_BATCH_MISSING : Outcome.OUT_OF_SEQUENCE;
+            return append.isFirst() || (known == null && append.resumes()) ? null : Appended.without(refusal);
         }
-        return producers[known].epoch > append.producerEpoch()
+        return known.epoch > append.producerEpoch()
                 ? Appended.without(Outcome.STALE_PRODUCER)
-                : producers[known].answerWithoutStoring(append);
+                : known.answerWithoutStoring(append);
+    }
+
+    /** For a batch that would be stored. Nobody is pushed out to make room, since that one might be about to retry. */
+    static boolean lacksRoomFor(Topic topic, Append append, int formatLevel) {
+        if (append.producer() == Append.NO_PRODUCER || !(topic.producers instanceof ProducerCrowd crowd)) {
+            return false;
+        }
+        TopicTransactions transactions = topic.transactions();
+        if (append.transaction() != null
+                && transactions != null
+                && transactions.openCount() >= MAX_OPEN_TRANSACTIONS
+                && transactions.openOf(append.producer()) == null) {
+            return true;
+        }
+        ProducerState known = crowd.find(append.producer());
+        if (known != null) {
+            return crowd.bytes() >= (known.growsWith(append, topic.end) ? MAX_BYTES_FOR_GROWTH : MAX_BYTES);
+        }
+        return crowd.size() >= (formatLevel >= TopicCodec.CROWD_LEVEL ? MAX_IN_BLOCKS : MAX_STORED_ONE_BY_ONE)
+                || crowd.bytes() >= MAX_BYTES_FOR_NEWCOMERS;
     }
 
     /**
@@ -105,7 +130,7 @@ final class TopicProducers {
                 && append.digest() != Append.NO_DIGEST
                 && append.transaction() == null
                 && PushedOut.isRecent(topic.forgottenThroughSeconds, wallMillis / 1000)
-                && indexOf(topic.producers, append.producer()) < 0;
+                && topic.producers.find(append.producer()) == null;
     }
 
     private static boolean isOldEnoughForARetry(Topic topic, Append append, long wallMillis) {
@@ -122,28 +147,50 @@ final class TopicProducers {
 
     /** Says whether it forgot any. */
     static boolean forgetIdle(Topic topic, long wallMillis, long nowNanos) {
-        ProducerState[] producers = topic.producers;
-        int before = producers.length;
-        int kept = 0;
-        List<ProducerState> early = before >= CROWD ? new ArrayList<>() : List.of();
-        for (ProducerState producer : producers) {
-            if (producer.hasExpired(wallMillis / 1000, nowNanos, before >= CROWD)
-                    && topic.openTransactionOf(producer.id) == null) {
-                topic.forgottenThroughSeconds = Math.max(topic.forgottenThroughSeconds, producer.lastWriteSeconds());
-                // Cleave's own client, which has no digests, marks its late retries.
-                if (before >= CROWD
-                        && producer.hasDigests()
-                        && PushedOut.isRecent(producer.lastWriteSeconds(), wallMillis / 1000)) {
-                    early.add(producer);
-                }
-            } else {
-                producers[kept++] = producer;
+        long wallSeconds = wallMillis / 1000;
+        boolean isCrowded = topic.producers.size() >= CROWD;
+        List<ProducerState> early = new ArrayList<>();
+        List<ProducerState> expired = takeExpired(topic, wallSeconds, nowNanos, isCrowded);
+        for (ProducerState producer : expired) {
+            topic.forgottenThroughSeconds = Math.max(topic.forgottenThroughSeconds, producer.lastWriteSeconds());
+            // Cleave's own client, which has no digests, marks its late retries.
+            if (isCrowded && producer.hasDigests() && !producer.isOld(wallSeconds)) {
+                early.add(producer);
             }
         }
-        if (kept < before) {
-            topic.producers = kept == 0 ? NONE : Arrays.copyOf(producers, kept);
+        return renewTraces(topic, early, wallSeconds) || !expired.isEmpty();
+    }
+
+    private static List<ProducerState> takeExpired(Topic topic, long wallSeconds, long nowNanos, boolean isCrowded) {
+        Producers producers = topic.producers;
+        boolean mayHaveOld = producers.size() > 0
+                && !(PushedOut.isRecent(producers.earliestWrite(), wallSeconds)
+                        && PushedOut.isRecent(producers.latestWrite(), wallSeconds));
+        if (!isCrowded && !mayHaveOld && topic.watch == null) {
+            return List.of();
         }
-        return renewTraces(topic, early, wallMillis / 1000) || kept < before;
+        ProducerWatch watch = watchOf(topic);
+        if (watch.extendsLastSearch(topic.end, wallSeconds, nowNanos, isCrowded)) {
+            return List.of();
+        }
+        List<ProducerState> all = producers.all();
+        List<ProducerState> expired = watch.search(
+                all, topic.end, wallSeconds, nowNanos, isCrowded, each -> topic.openTransactionOf(each.id) != null);
+        // A crowd's earliest write may have been followed by another of the same producer.
+        if (!expired.isEmpty() || (mayHaveOld && watch.isEmpty())) {
+            Set<ProducerState> gone = new HashSet<>(expired);
+            topic.producers =
+                    Producers.of(all.stream().filter(each -> !gone.contains(each)).toList());
+        }
+        topic.watch = watch.isEmpty() ? null : watch;
+        return expired;
+    }
+
+    private static ProducerWatch watchOf(Topic topic) {
+        if (topic.watch == null) {
+            topic.watch = new ProducerWatch();
+        }
+        return topic.watch;
     }
 
     /** Says whether any have expired. */
@@ -162,47 +209,25 @@ final class TopicProducers {
 
     /** Whoever may have written at these offsets has each further batch refused, until it begins anew in a later epoch. */
     static void endEpochsOfWriters(Topic topic, long from, long to) {
-        for (int i = 0; i < topic.producers.length; i++) {
-            if (topic.producers[i].mayHaveWrittenIn(from, to)) {
-                topic.producers[i] = topic.producers[i].inNextEpoch();
-            }
-        }
+        topic.producers = Producers.of(topic.producers.all().stream()
+                .map(each -> each.mayHaveWrittenIn(from, to) ? each.inNextEpoch() : each)
+                .toList());
+        topic.watch = null;
     }
 
-    /** As {@link Arrays#binarySearch}. */
-    static int indexOf(ProducerState[] producers, long id) {
-        int low = 0;
-        int high = producers.length - 1;
-        while (low <= high) {
-            int middle = (low + high) >>> 1;
-            if (producers[middle].id == id) {
-                return middle;
-            } else if (producers[middle].id < id) {
-                low = middle + 1;
-            } else {
-                high = middle - 1;
-            }
+    /** @param batchStampedBy no record of the batch is stamped later */
+    static void noteWrite(Topic topic, AppendRecord record, long batchStampedBy, long wallSeconds) {
+        ProducerState writer = topic.producers.find(record.producer());
+        if (writer == null) {
+            writer = new ProducerState(record.producer(), record.producerEpoch());
+        } else if (writer.epoch != record.producerEpoch()) {
+            writer = writer.inEpochOf(record);
         }
-        return -low - 1;
-    }
-
-    /** The state of the record's producer, which is made anew if the producer or its epoch is. */
-    static ProducerState writerOf(Topic topic, AppendRecord record) {
-        ProducerState[] producers = topic.producers;
-        int slot = indexOf(producers, record.producer());
-        if (slot >= 0 && producers[slot].epoch == record.producerEpoch()) {
-            return producers[slot];
+        writer.wrote(record, batchStampedBy, wallSeconds);
+        topic.producers = topic.producers.with(writer);
+        if (topic.watch != null) {
+            topic.watch.wrote(writer.id);
         }
-        if (slot >= 0) {
-            producers[slot] = producers[slot].inEpochOf(record);
-            return producers[slot];
-        }
-        slot = -slot - 1;
-        producers = Arrays.copyOf(producers, producers.length + 1);
-        System.arraycopy(producers, slot, producers, slot + 1, producers.length - 1 - slot);
-        topic.producers = producers;
-        producers[slot] = new ProducerState(record.producer(), record.producerEpoch());
-        return producers[slot];
     }
 
     /**

@@ -121,6 +121,10 @@ public final class TopicTransactions {
         return !open.isEmpty();
     }
 
+    int openCount() {
+        return open.size();
+    }
+
     List<TransactionRef> allOpen() {
         return open.values().stream().map(Open::transaction).toList();
     }

@@ -1,5 +1,8 @@
 package io.cleave.core.sim;
 
+import io.cleave.core.topic.TopicInternals;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.bytes.ByteWriter;
@@ -16,9 +19,9 @@ import org.assertj.core.extractor.Extractors;
  * is never written.
  */
 final class ReplayAudit {
-    /** Each owner works these out anew, or may do without them. */
+    /** Each owner works these out anew, or may do without them. The producers are compared one by one, whatever blocks hold them. */
     private static final String[] UNSTORED = {
-        "ages.counting", "ages.countedAtNanos", "ages.countedAtMillis", "ages.marks.ageMs", "rare.counters", "changes"
+        "ages.counting", "ages.countedAtNanos", "ages.countedAtMillis", "ages.marks.ageMs", "rare.counters", "changes", "watch", "isPinned", "producers"
     };
 
     private ReplayAudit() {}
@@ -54,11 +57,19 @@ final class ReplayAudit {
                     .as("the replay of %s", topic.name())
                     .usingRecursiveComparison()
                     .withEqualsForType((one, other) -> one.view().equals(other.view()), ByteWriter.class)
-                    .withEqualsForFields(ReplayAudit::isSameOrNextSecond, "producers.lastWriteSeconds")
                     .ignoringFields(UNSTORED)
                     .isEqualTo(topic);
+            assertThat(producersOf(replayed.get(topic.hash())))
+                    .as("the replayed producers of %s", topic.name())
+                    .usingRecursiveComparison()
+                    .withEqualsForFieldsMatchingRegexes(ReplayAudit::isSameOrNextSecond, ".*lastWriteSeconds")
+                    .isEqualTo(producersOf(topic));
         }
         return durable.size();
+    }
+
+    private static Object producersOf(@Nullable Topic topic) {
+        return TopicInternals.producersOf(Objects.requireNonNull(topic));
     }
 
     /** An owner dates a write as it serves it, and a replay by when its entry was sealed. A later date only keeps a producer longer. */

@@ -51,9 +51,10 @@ class PushedOutTest {
     /** Each writes three records. Returns the first one's id, and leaves the topic as an heir would read it. */
     private long forgetCrowd() {
         long first = ProducerIds.issuedAt(now, 0);
+        topic.end = 3;
         for (long id = first; id < first + CROWD; id++) {
             AppendRecord record = new AppendRecord(topic.hash(), 0, 3, id, 0, now, 11, 0);
-            TopicProducers.writerOf(topic, record).wrote(record, now / 1000);
+            TopicProducers.noteWrite(topic, record, now, now / 1000);
         }
         forgetIdle();
         now += Append.SURELY_REMEMBERED.plusMinutes(2).toMillis();

@@ -23,7 +23,7 @@ class SixthLevelTopicExamplesTest {
 
     SixthLevelTopicExamplesTest() {
         AppendRecord record = new AppendRecord(topic.hash(), 0, 1, 7, 0, 500, 11, 0);
-        TopicProducers.writerOf(topic, record).wrote(record, 1);
+        TopicProducers.noteWrite(topic, record, record.maxTimestamp(), 1);
         ProducerState forgotten = new ProducerState(8, 0);
         forgotten.wrote(record, 1);
         PushedOut traces = new PushedOut();

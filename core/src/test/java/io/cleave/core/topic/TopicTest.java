@@ -327,6 +327,9 @@ class TopicTest {
         if (instead != null) {
             return instead;
         }
+        if (topic.lacksRoomFor(append, log.formatLevel())) {
+            return Appended.without(Outcome.TOO_MANY_PRODUCERS);
+        }
         long offset = topic.store(append, log, wallMillis);
         log.flushEntry();
         return new Appended(Outcome.OK, offset);

@@ -1,5 +1,6 @@
 package io.cleave.core.node.handover;
 
+import io.cleave.core.item.ItemRun;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.item.ItemCodec;
 import io.cleave.core.log.KnownStarts;
@@ -95,23 +96,21 @@ public final class HandoverSource {
     private Handover.Chunk gather(Handover.Pull pull, LocalPartition local) {
         ByteWriter out = new ByteWriter(16 << 10);
         ByteWriter changes = new ByteWriter(0);
-        int[] count = {0};
         long nowNanos = environment.clock().nanos();
-        long through = state.topics.scanWhole(pull.range(), pull.since(), (topic, stamp) -> {
-            state.tenures.advanceChanges(topic, stamp, nowNanos);
-            ItemCodec.write(topic, stamp, state.log.formatLevel(), out);
-            if (state.log.formatLevel() < FormatLevel.SECOND && topic.hasChanges()) {
-                topic.writeChanges(changes.int64(topic.hash()));
+        ItemRun run = new ItemRun(out, state.log.formatLevel(), CHUNK_BYTES, pull.limit(), (item, stamp) -> {
+            state.tenures.advanceChanges(item, stamp, nowNanos);
+            if (state.log.formatLevel() < FormatLevel.SECOND && item.hasChanges()) {
+                item.writeChanges(changes.int64(item.hash()));
             }
-            return ++count[0] < pull.limit() && out.size() + changes.size() < CHUNK_BYTES;
         });
+        long through = state.topics.write(pull.range(), pull.since(), run);
         boolean isLast = pull.seal() && through == local.partition().range().last();
         KnownStarts starts = isLast ? environment.logs().knownStarts() : KnownStarts.NONE;
         return new Handover.Chunk(
                 pull.id(),
                 through,
                 state.log.stamp(),
-                count[0],
+                run.count(),
                 out.toBytes(),
                 starts,
                 changes.toBytes(),

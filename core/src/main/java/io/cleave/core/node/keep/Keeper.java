@@ -1,5 +1,6 @@
 package io.cleave.core.node.keep;
 
+import io.cleave.core.ring.RingItem;
 import io.cleave.core.archive.Archive;
 import io.cleave.core.node.serve.Keeping;
 import io.cleave.core.node.serve.TopicStore;
@@ -176,7 +177,8 @@ public final class Keeper {
         boolean keepsAll = keeping.mustKeep(TopicSettings.NONE);
         List<Topic> found = new ArrayList<>();
         int[] visited = {0};
-        long through = state.topics.scan(new HashRange(nextHash, Long.MAX_VALUE), 0, (item, stamp) -> {
+        long through = state.topics.skim(new HashRange(nextHash, Long.MAX_VALUE), view -> {
+            RingItem item = keepsAll ? view.item() : view.unlessPacked();
             if (item instanceof Topic topic && !topic.isDeleted() && (keepsAll || topic.needsUpkeep())) {
                 found.add(topic);
             }

@@ -68,8 +68,8 @@ public final class RetentionPledger {
 
     private long scan(HashRange range) {
         int[] visited = {0};
-        return state.topics.scan(range, 0, (item, stamp) -> {
-            if (item instanceof Topic topic) {
+        return state.topics.skim(range, view -> {
+            if (view.unlessPacked() instanceof Topic topic) {
                 longestOwnMs = Math.max(longestOwnMs, topic.settings().retentionMs(0));
             }
             return ++visited[0] < topicsPerStep;

@@ -104,6 +104,7 @@ final class Rewrites {
     }
 
     void start(Topic topic, RewritePlan plan, Listener listener) {
+        topic.pin();
         long bytes = plan.heapBytes(limits);
         agedEntries = running.isEmpty() && !agedEntries.isEmpty() ? new ConcurrentHashMap<>() : agedEntries;
         heapBytes += bytes;

@@ -1,5 +1,7 @@
 package io.cleave.core.node.keep;
 
+import io.cleave.core.topic.settings.TopicSettings;
+import io.cleave.core.ring.RingItem;
 import io.cleave.core.Bugs;
 import io.cleave.core.Futures;
 import io.cleave.core.node.serve.Keeping;
@@ -164,11 +166,13 @@ final class RoundSweep {
         LocalPartition local = unscanned.keySet().iterator().next();
         HashRange left = Objects.requireNonNull(unscanned.get(local));
         int[] visited = {0};
-        long through = state.topics.scan(left, 0, (item, stamp) -> {
-            if (rewrites.isRunning(item.hash()) || (item instanceof Topic topic && mayNeedEntries(topic))) {
+        boolean keepsAll = keeping.mustKeep(TopicSettings.NONE);
+        long through = state.topics.skim(left, view -> {
+            RingItem item = keepsAll ? view.item() : view.unlessPacked();
+            if (rewrites.isRunning(view.hash()) || (item instanceof Topic topic && mayNeedEntries(topic))) {
                 hasMetKeptRecords |= !(item instanceof Topic kept) || keeping.mayBeKeptForReaders(kept);
-                open.add(item.hash());
-                toCheck.add(item.hash());
+                open.add(view.hash());
+                toCheck.add(view.hash());
             }
             return ++visited[0] < topicsPerStep;
         });

@@ -1,5 +1,6 @@
 package io.cleave.core.node.recovery;
 
+import io.cleave.core.item.ItemRun;
 import io.cleave.core.Clock;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.item.ItemCodec;
@@ -252,21 +253,19 @@ public final class Checkpointer {
     private long writeHeld(HashRange range, long bytes) {
         ByteWriter out = log.begin(RecordKind.TOPICS);
         int start = out.size();
-        long limit = start + bytes;
         List<RingItem> spentTombstones = new ArrayList<>();
         long wallMillis = clock.wallMillis();
         long nowNanos = clock.nanos();
-        long through = state.topics.scanWhole(range, 0, (item, stamp) -> {
+        ItemRun run = new ItemRun(out, log.formatLevel(), bytes, Integer.MAX_VALUE, (item, stamp) -> {
             if (item instanceof Topic topic && topic.forgetIdleProducers(wallMillis, nowNanos)) {
                 state.topics.put(topic, stamp);
             }
             state.tenures.advanceChanges(item, stamp, nowNanos);
-            ItemCodec.write(item, stamp, log.formatLevel(), out);
             if (item.isDeleted() && tombstones.drops(item)) {
                 spentTombstones.add(item);
             }
-            return out.size() < limit;
         });
+        long through = state.topics.write(range, 0, run.withUpkeepAt(wallMillis));
         log.end();
         writtenBytes += out.size() - start;
         spentTombstones.forEach(topic -> state.topics.remove(topic.hash()));

@@ -123,6 +123,7 @@ public final class Replay {
             RecordPosition position = new RecordPosition(logId, entry, in.position());
             apply(in.slice(in.int32()), position, header);
         }
+        topics.packIdle();
         limit.enforce(topics);
     }
 

@@ -35,6 +35,7 @@ final class ReplayGaps {
             stages.forEach(stage -> putNewer(held, stage));
             List<RingItem> undecided = new ArrayList<>();
             held.scan(HashRange.ALL, 0, (item, stamp) -> {
+                pin(item);
                 (item.openTransactions().isEmpty() ? outdated : undecided).add(item);
                 return true;
             });
@@ -55,7 +56,15 @@ final class ReplayGaps {
 
     static void putIfNewer(ItemMap into, RingItem item, long stamp) {
         if (into.item(item.hash()) == null || into.stampOf(item.hash()) < stamp) {
+            // Both maps have the object now.
+            pin(item);
             into.put(item, stamp);
+        }
+    }
+
+    private static void pin(RingItem item) {
+        if (item instanceof Topic topic) {
+            topic.pin();
         }
     }
 
@@ -70,6 +79,7 @@ final class ReplayGaps {
     /** See {@link LostAppends#skipTo}. */
     Topic skipTo(Topic topic, long offset, long logId) {
         Topic skipped = LostAppends.skipTo(topic, offset, new RecordPosition(logId, lastEntry, EntryHeader.BYTES));
+        skipped.pin();
         outdated.add(skipped);
         return skipped;
     }

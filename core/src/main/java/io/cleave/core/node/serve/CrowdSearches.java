@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /**
- * Lets each topic's producers be searched for idle ones once a second. A search goes through up to 10,000, and one request
+ * Lets each topic's producers be searched for idle ones once a second. A search goes through thousands, and one request
  * can have 100,000 batches refused. Producers expire by whole minutes, so more searches would find nothing more.
  */
 final class CrowdSearches {

@@ -1,5 +1,6 @@
 package io.cleave.core.node.serve;
 
+import io.cleave.core.item.ItemView;
 import io.cleave.core.item.ItemMap;
 import io.cleave.core.load.Load;
 import io.cleave.core.load.LoadSample;
@@ -69,7 +70,7 @@ public final class LoadSurveyor {
         visitsLeft = visits;
         nextTally = sample.firstFrom(next);
         long last = survey.range().last();
-        long through = topics.scan(new HashRange(next, last), 0, (topic, stamp) -> visit(topic));
+        long through = topics.skim(new HashRange(next, last), this::visit);
         if (through < last) {
             next = through + 1;
             return false;
@@ -82,13 +83,13 @@ public final class LoadSurveyor {
         return true;
     }
 
-    private boolean visit(RingItem item) {
+    private boolean visit(ItemView item) {
         Load load = loadAt(item.hash());
         boolean busy = load.total() >= busyPerSecond;
         if (busy && (sliceTopics > 0 || sliceLoad.total() > 0)) {
             endSlice(item.hash() - 1);
         }
-        sliceTopics += item instanceof Topic && !item.isDeleted() ? 1 : 0;
+        sliceTopics += item.isTopic() ? 1 : 0;
         if (load.total() > 0) {
             sliceLoad = sliceLoad.plus(load);
             busiest.offer(new LoadSample.Share(item.hash(), load));

@@ -1,5 +1,7 @@
 package io.cleave.core.node.serve;
 
+import java.util.function.Predicate;
+import io.cleave.core.item.ItemView;
 import io.cleave.core.access.Scope;
 import io.cleave.core.item.ItemMap;
 import io.cleave.core.node.state.LocalPartition;
@@ -81,7 +83,7 @@ public final class NameScanner {
             return new ReadersTopics(question, question.reader(), groups).scan(state.topics, held);
         }
         Matches matches = new Matches(question);
-        long last = state.topics.scan(held, 0, matches);
+        long last = state.topics.skimListed(held, question.excluded(), matches);
         return new Directory.Listed(question.id(), new HashRange(first, last), matches.topics);
     }
 
@@ -90,7 +92,7 @@ public final class NameScanner {
         environment.network().send(asked.from(), answer);
     }
 
-    private final class Matches implements ItemMap.Visitor {
+    private final class Matches implements Predicate<ItemView> {
         final List<TopicInfo> topics = new ArrayList<>();
         private final Directory.ListTopics question;
         private int visited;
@@ -101,13 +103,17 @@ public final class NameScanner {
         }
 
         @Override
-        public boolean visit(RingItem item, long stamp) {
-            if (item instanceof Topic topic
-                    && !topic.isDeleted()
+        public boolean test(ItemView view) {
+            String name = view.isTopic() ? view.name() : null;
+            boolean mayBeMember =
+                    !(view.unlessPacked() instanceof Topic topic) || topic.settings().mayBeMember();
+            if (name != null && mayBeMember && Scope.matches(question.excluded(), name)) {
+                view.markUnlisted();
+            } else if (name != null
+                    && Scope.matches(question.prefixes(), name)
+                    && view.item() instanceof Topic topic
                     && topic.partition() == 0
-                    && topic.partitioning().isPublished()
-                    && Scope.matches(question.prefixes(), topic.name())
-                    && !(topic.settings().mayBeMember() && Scope.matches(question.excluded(), topic.name()))) {
+                    && topic.partitioning().isPublished()) {
                 topics.add(topic.info());
                 bytes += topic.name().length();
             }

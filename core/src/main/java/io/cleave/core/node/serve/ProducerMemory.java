@@ -38,6 +38,8 @@ public final class ProducerMemory {
     /** Tenants that hold little get equal parts of this fraction of the limit. */
     private static final int SMALL_ALLOWANCES = 4;
 
+    private static final int BYTES_OF_A_PRODUCER = 40;
+
     /** No token has this name. */
     private static final String NOBODY = "";
 
@@ -91,10 +93,11 @@ public final class ProducerMemory {
         this.memory = memory;
     }
 
-    boolean admitsNewcomerTo(Topic topic) {
+    /** For a batch that takes memory for its producer. One that is known already may go on when its tenant's share is used up. */
+    boolean admits(Topic topic, boolean isNewcomer) {
         return state.topicHeapBytes() < memory.producerLimitBytes()
-                && (topic.hasFewProducers() || hasRoomForCrowdOf(topic))
-                && growth.admits(count.prefixes.tenantOf(topic.name()), topic.heapBytesPerProducer());
+                && (!isNewcomer || topic.hasFewProducers() || hasRoomForCrowdOf(topic))
+                && growth.admits(count.prefixes.tenantOf(topic.name()), BYTES_OF_A_PRODUCER);
     }
 
     private boolean hasRoomForCrowdOf(Topic topic) {
@@ -108,9 +111,9 @@ public final class ProducerMemory {
         return left > 0;
     }
 
-    /** After a newcomer's first batch has been stored. */
-    void admittedTo(Topic topic) {
-        growth.took(count.prefixes.tenantOf(topic.name()), topic.heapBytesPerProducer());
+    /** After such a batch has been stored. */
+    void admitted(Topic topic, int bytes) {
+        growth.took(count.prefixes.tenantOf(topic.name()), bytes);
     }
 
     /** @param bytesBefore the topic's {@link Topic#crowdHeapBytes} before the change */
@@ -163,8 +166,8 @@ public final class ProducerMemory {
 
     private void sweepSome(Count counting) {
         int[] work = {0};
-        long through = state.topics.scan(new HashRange(nextHash, Long.MAX_VALUE), 0, (item, stamp) -> {
-            if (item instanceof Topic topic && topic.crowdHeapBytes() > 0) {
+        long through = state.topics.skim(new HashRange(nextHash, Long.MAX_VALUE), view -> {
+            if (view.mayHaveCrowd() && view.item() instanceof Topic topic && topic.crowdHeapBytes() > 0) {
                 counting.add(topic, topic.crowdHeapBytes());
             }
             return ++work[0] < TOPICS_PER_STEP;

@@ -271,17 +271,17 @@ public final class RequestHandler {
         if (doubt != null) {
             return doubt;
         }
-        boolean isNewcomer = instead == null && topic.wouldGainProducer(append);
-        if (isNewcomer && !memory.admitsNewcomerTo(topic)) {
-            instead = Appended.without(Outcome.TOO_MANY_PRODUCERS);
-        }
         if (instead != null) {
-            if (instead.outcome() == Outcome.TOO_MANY_PRODUCERS
-                    && crowdSearches.searchIfDue(
-                            topic.hash(), nowNanos, () -> topic.forgetIdleProducers(nowMillis, nowNanos))) {
+            return instead;
+        }
+        boolean isNewcomer = topic.wouldGainProducer(append);
+        boolean grows = isNewcomer || topic.wouldGrowProducer(append);
+        if (topic.lacksRoomFor(append, state.log.formatLevel()) || (grows && !memory.admits(topic, isNewcomer))) {
+            if (crowdSearches.searchIfDue(
+                    topic.hash(), nowNanos, () -> topic.forgetIdleProducers(nowMillis, nowNanos))) {
                 store.replaceWith(topic);
             }
-            return instead;
+            return Appended.without(Outcome.TOO_MANY_PRODUCERS);
         }
         if (obstacle != Outcome.OK) {
             return Appended.without(obstacle);
@@ -300,10 +300,11 @@ public final class RequestHandler {
             TopicTransactions.begin(topic, transaction, state.log);
         }
         int crowdBefore = topic.crowdHeapBytes();
+        int bytesBefore = grows ? topic.heapBytes() : 0;
         Appended appended = add(append, topic, local);
         memory.changed(topic, crowdBefore);
-        if (isNewcomer) {
-            memory.admittedTo(topic);
+        if (grows) {
+            memory.admitted(topic, topic.heapBytes() - bytesBefore);
         }
         return appended;
     }

@@ -1,5 +1,6 @@
 package io.cleave.core.node.state;
 
+import io.cleave.core.item.ItemRun;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.MalformedException;
@@ -87,11 +88,8 @@ public final class Stage {
     /** Writes about {@code bytes} of topics from {@code from} on, and returns the last hash covered. */
     public long writeSome(long from, long bytes) {
         ByteWriter out = log.begin(RecordKind.STAGED).varint(partition);
-        long limit = out.size() + bytes;
-        long through = topics.scanWhole(new HashRange(from, range.last()), 0, (topic, stamp) -> {
-            ItemCodec.write(topic, stamp, log.formatLevel(), out);
-            return out.size() < limit;
-        });
+        long through = topics.write(new HashRange(from, range.last()), 0, new ItemRun(out, log.formatLevel(), bytes));
+        topics.packIdle();
         log.end();
         return through;
     }

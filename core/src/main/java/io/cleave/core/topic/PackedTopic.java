@@ -1,0 +1,59 @@
+package io.cleave.core.topic;
+
+import io.cleave.core.bytes.ByteReader;
+import io.cleave.core.bytes.ByteWriter;
+import io.cleave.core.ring.ItemFlags;
+import io.cleave.core.table.FormatLevel;
+
+/**
+ * A {@linkplain Topic#isPackable plain topic} as its owner holds it between two uses: its name and its body as the newest format
+ * level stores them. What is never stored follows, if it has any.
+ */
+public final class PackedTopic {
+    /** A topic that counts for more stays an object, since copying it for each append would cost more than the object does. */
+    public static final int MAX_BYTES = 880;
+
+    /** Beside the sixteen {@link ItemFlags}: something follows the stored body. */
+    public static final int HAS_UNSTORED = 1 << 16;
+
+    /** Its slot in a page, and the numbers in its body. */
+    static final int BASE_BYTES = 72;
+
+    private static final int LEVEL = TopicCodec.CROWD_LEVEL;
+
+    private PackedTopic() {}
+
+    /** Returns its flags. */
+    public static int write(Topic topic, ByteWriter out) {
+        int flags = topic.flags(LEVEL);
+        topic.writeBody(out.string(topic.name()), flags, LEVEL);
+        if (topic.watch == null) {
+            return flags;
+        }
+        topic.watch.writeTo(out);
+        return flags | HAS_UNSTORED;
+    }
+
+    public static Topic read(long hash, int flags, ByteReader in) {
+        Topic topic = TopicCodec.readTrusted(hash, in.string(), flags, in);
+        topic.watch = (flags & HAS_UNSTORED) == 0 ? null : ProducerWatch.read(in);
+        return topic;
+    }
+
+    /** Whether the bytes of a topic with these flags are just what that level stores. */
+    public static boolean isStoredAs(int flags, int formatLevel) {
+        return (flags & HAS_UNSTORED) == 0
+                && formatLevel >= ((flags & ItemFlags.HAS_CROWD) == 0 ? FormatLevel.SIXTH : TopicCodec.CROWD_LEVEL);
+    }
+
+    /** Until this minute of the wall clock none of its producers is old enough to be watched, unless the clock is set back. */
+    public static int firstMinuteOfUpkeep(Topic topic) {
+        long minute = topic.producers.earliestWrite() / 60 + ProducerState.MEMORY_SECONDS / 60;
+        return (int) Math.max(0, Math.min(Integer.MAX_VALUE, minute));
+    }
+
+    /** Nor does one look as if it wrote in the future, unless the clock is set back to this minute. */
+    public static long lastMinuteOfDoubt(Topic topic) {
+        return (topic.producers.latestWrite() - ProducerState.MEMORY_SECONDS) / 60;
+    }
+}
