@@ -61,14 +61,16 @@ public final class ByteReader {
 
     public long varint() {
         long value = 0;
-        for (int shift = 0; shift < Long.SIZE; shift += 7) {
-            int next = int8();
+        int at = position;
+        for (int shift = 0; shift < Long.SIZE && at < end; shift += 7) {
+            byte next = bytes[at++];
             value |= (long) (next & 0x7f) << shift;
-            if (next < 0x80) {
+            if (next >= 0) {
+                position = at;
                 return value;
             }
         }
-        throw new MalformedException("a number is longer than 64 bits");
+        throw new MalformedException(at < end ? "a number is longer than 64 bits" : "a number is cut off");
     }
 
     public long signedVarint() {

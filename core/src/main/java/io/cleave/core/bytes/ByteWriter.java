@@ -66,12 +66,15 @@ public final class ByteWriter {
 
     public ByteWriter varint(long value) {
         reserve((70 - Long.numberOfLeadingZeros(value | 1)) / 7);
+        byte[] target = bytes;
+        int at = size;
         long rest = value;
         while ((rest & ~0x7fL) != 0) {
-            bytes[size++] = (byte) (rest | 0x80);
+            target[at++] = (byte) (rest | 0x80);
             rest >>>= 7;
         }
-        bytes[size++] = (byte) rest;
+        target[at] = (byte) rest;
+        size = at + 1;
         return this;
     }
 

@@ -93,9 +93,8 @@ public final class ItemMap {
     }
 
     public @Nullable RingItem item(long hash) {
-        ItemPage page = pages.of(hash);
-        int slot = page.find(hash);
-        return slot < 0 ? null : itemAt(page, slot);
+        ItemPage page = pages.seek(hash);
+        return pages.slot < 0 ? null : itemAt(page, pages.slot);
     }
 
     RingItem itemAt(ItemPage page, int slot) {
@@ -124,10 +123,9 @@ public final class ItemMap {
     /** Packs the plain topics that are objects. Nobody may be using one, unless it is {@linkplain Topic#pin pinned}. */
     public void packIdle() {
         for (int i = 0; i < unpackedCount; i++) {
-            ItemPage page = pages.of(unpacked[i]);
-            int slot = page.find(unpacked[i]);
-            if (slot >= 0) {
-                pack(page, slot);
+            ItemPage page = pages.seek(unpacked[i]);
+            if (pages.slot >= 0) {
+                pack(page, pages.slot);
             }
         }
         unpackedCount = 0;
@@ -144,33 +142,23 @@ public final class ItemMap {
 
     /** Of the item's last change, or 0 if the hash holds none. */
     public long stampOf(long hash) {
-        ItemPage page = pages.of(hash);
-        int slot = page.find(hash);
-        return slot < 0 ? 0 : page.stamp(slot);
+        ItemPage page = pages.seek(hash);
+        return pages.slot < 0 ? 0 : page.stamp(pages.slot);
     }
 
-    /**
-     * Brings the appends and their topics into the CPU's cache together. Serving them would miss them one after another, while
-     * these loops are short enough for many misses to overlap. Each step has its own, since it needs what the one before has read.
-     */
+    /** Brings the appends and their topics into the CPU's cache together. */
     public void prefetch(List<Append> appends) {
-        ItemPage[] homes = new ItemPage[appends.size()];
-        for (Append append : appends) {
-            prefetched += append.touch();
+        long[] hashes = new long[appends.size()];
+        for (int i = 0; i < hashes.length; i++) {
+            prefetched += appends.get(i).touch();
+            hashes[i] = appends.get(i).hash();
         }
-        for (int i = 0; i < homes.length; i++) {
-            homes[i] = pages.of(appends.get(i).hash());
-        }
-        for (int i = 0; i < homes.length; i++) {
-            prefetched += homes[i].touchSlots(appends.get(i).hash());
-        }
-        int[] slots = new int[homes.length];
-        for (int i = 0; i < homes.length; i++) {
-            slots[i] = homes[i].find(appends.get(i).hash());
-        }
-        for (int i = 0; i < homes.length; i++) {
-            prefetched += slots[i] < 0 ? 0 : homes[i].touch(slots[i]);
-        }
+        prefetch(hashes, hashes.length);
+    }
+
+    /** The same for the first few of these hashes. */
+    public void prefetch(long[] hashes, int count) {
+        prefetched += pages.prefetch(hashes, count);
     }
 
     /** Adds, replaces or restamps. A topic that has changed must be put again, for its size to be counted. */
@@ -190,9 +178,9 @@ public final class ItemMap {
         } else if (ItemKind.of(item).index == ItemKind.Index.KEPT) {
             indexOf(ItemKind.of(item)).compute(item.hash(), (hash, earlier) -> item.isDeleted() ? null : item);
         }
-        ItemPage page = pages.of(item.hash());
+        ItemPage page = pages.seek(item.hash());
         addToTotals(page, -1);
-        int slot = page.put(item, stamp);
+        int slot = page.put(pages.slot, item, stamp);
         addToTotals(page, 1);
         if (packs) {
             page.setPlace(slot, page.place(slot) & ~Place.UNLISTED);
@@ -236,9 +224,9 @@ public final class ItemMap {
     }
 
     public void remove(long hash) {
-        ItemPage page = pages.of(hash);
+        ItemPage page = pages.seek(hash);
         addToTotals(page, -1);
-        page.remove(page.find(hash));
+        page.remove(pages.slot);
         addToTotals(page, 1);
     }
 
@@ -390,7 +378,7 @@ public final class ItemMap {
         removed.tombstoneBytes = tombstoneBytes(range);
         tombstoneBytes -= removed.tombstoneBytes;
         removed.formatLevel = formatLevel;
-        removed.enqueueAll(range, this);
+        removed.takeUnpacked(range, this);
         indexes.forEach((kind, index) -> {
             removed.indexOf(kind).putAll(within(index, range));
             within(index, range).clear();
@@ -409,7 +397,7 @@ public final class ItemMap {
         pages.take(range, other.pages);
         mayNeedUpkeep |= other.mayNeedUpkeep;
         raiseFormatLevel(other.formatLevel);
-        enqueueAll(range, other);
+        takeUnpacked(range, other);
 
         indexes.values().forEach(index -> within(index, range).clear());
         other.indexes.forEach((kind, index) -> indexOf(kind).putAll(within(index, range)));
@@ -417,10 +405,16 @@ public final class ItemMap {
         changing.putAll(within(other.changing, range));
     }
 
-    private void enqueueAll(HashRange range, ItemMap other) {
-        Arrays.stream(other.unpacked, 0, other.unpackedCount)
-                .filter(range::contains)
-                .forEach(this::enqueue);
+    private void takeUnpacked(HashRange range, ItemMap other) {
+        int kept = 0;
+        for (int i = 0; i < other.unpackedCount; i++) {
+            if (range.contains(other.unpacked[i])) {
+                enqueue(other.unpacked[i]);
+            } else {
+                other.unpacked[kept++] = other.unpacked[i];
+            }
+        }
+        other.unpackedCount = kept;
     }
 
     private TreeMap<Long, RingItem> indexOf(ItemKind kind) {

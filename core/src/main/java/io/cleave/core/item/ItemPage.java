@@ -124,9 +124,14 @@ final class ItemPage {
         return hash == Long.MAX_VALUE ? size : firstAtOrAfter(hash + 1);
     }
 
-    /** Reads the cache lines that a search is likely to need. The result means nothing. */
+    /** Reads this object's cache lines. The result means nothing. */
+    long touchFields() {
+        return size + highest + bytes.length;
+    }
+
+    /** The same for those that a search is likely to need. */
     long touchSlots(long hash) {
-        long sum = bytes.length + (long) objects.length;
+        long sum = objects.length;
         int guess = guess(hash);
         for (int slot = Math.max(0, guess - 6); slot < Math.min(size, guess + 7); slot += 2) {
             sum += hash(slot);
@@ -145,9 +150,9 @@ final class ItemPage {
         return sum;
     }
 
-    /** Returns its slot. */
-    int put(RingItem item, long stamp) {
-        int slot = claim(item.hash(), stamp, item.heapBytes());
+    /** Takes what {@link #find} says of its hash, and returns its slot. */
+    int put(int found, RingItem item, long stamp) {
+        int slot = claim(found, item.hash(), stamp, item.heapBytes());
         objects[slot] = item;
         boolean staysUnlisted = item instanceof Topic topic
                 && !topic.isDeleted()
@@ -157,9 +162,9 @@ final class ItemPage {
         return slot;
     }
 
-    /** Finds or makes the hash's slot, and takes what it had out of the counts. */
-    private int claim(long hash, long stamp, int itemsHeapBytes) {
-        int slot = find(hash);
+    /** Makes the hash a slot, or takes what its slot had out of the counts. */
+    private int claim(int found, long hash, long stamp, int itemsHeapBytes) {
+        int slot = found;
         if (slot >= 0) {
             count(slot, -1);
         } else {

@@ -300,12 +300,13 @@ public final class Owner implements Logs.Listener {
                 machineBusyPercent);
     }
 
-    /** What holds a feed or a carrier up here, in words for an operator, or nothing. */
+    /** What holds a feed, a carrier or a producer up here, in words for an operator, or nothing. */
     String deliveryTrouble() {
         long now = environment.clock().nanos();
         if (now >= troubleDueNanos) {
             troubleDueNanos = now + TROUBLE_INTERVAL_NANOS;
-            deliveryTrouble = Stream.concat(feeds.trouble(now), carriers.trouble(now).stream())
+            deliveryTrouble = Stream.of(feeds.trouble(now), carriers.trouble(now).stream(), producers.trouble(now))
+.flatMap(each -> each)
                     .collect(Collectors.joining("; "));
         }
         return deliveryTrouble;

@@ -30,7 +30,7 @@ public final class Topic implements RingItem {
     /** Its objects' headers and fields and its slot in a page, with the 8-byte references that ZGC uses. */
     private static final int BASE_HEAP_BYTES = 368;
 
-    /** Tombstones are limited by their number, and a deletion must free memory, so this much of their record isn't counted. */
+    /** Tombstones are limited by their number, and a deletion must free memory, so neither their objects nor this much of their record count. */
     private static final int TOMBSTONES_FREE_HEAP_BYTES = 640;
 
     private static final String STALE = "a topic was kept beyond its turn without being pinned";
@@ -203,6 +203,10 @@ public final class Topic implements RingItem {
         if (isPackable()) {
             return packedHeapBytes();
         }
+        int record = changes == null ? 0 : changes.heapBytes();
+        if (deleted) {
+            return PackedTopic.BASE_BYTES + name.length() + Math.max(0, record - TOMBSTONES_FREE_HEAP_BYTES);
+        }
         int contents = Math.max(IndexEdge.SMALL_BYTES, index.heapBytes())
                 + producers.heapBytes(/* isPacked= */ false)
                 + settings.heapBytes()
@@ -210,10 +214,7 @@ public final class Topic implements RingItem {
                 + (ages == null ? 0 : ages.heapBytes())
                 + (archive == null ? 0 : archive.heapBytes())
                 + rare.heapBytes();
-        int record = changes == null ? 0 : changes.heapBytes();
-        return BASE_HEAP_BYTES
-                + name.length()
-                + (deleted ? Math.max(0, record - TOMBSTONES_FREE_HEAP_BYTES) : contents + record);
+        return BASE_HEAP_BYTES + name.length() + contents + record;
     }
 
     private int packedHeapBytes() {
@@ -225,7 +226,7 @@ public final class Topic implements RingItem {
 
     /** The part of {@link #heapBytes} that is for more producers than a few. */
     public int crowdHeapBytes() {
-        return producers instanceof ProducerCrowd ? producers.heapBytes(/* isPacked= */ false) : 0;
+        return producers instanceof ProducerCrowd crowd ? crowd.bytes() : 0;
     }
 
     /** Whether one more would add nothing to {@link #crowdHeapBytes}. */

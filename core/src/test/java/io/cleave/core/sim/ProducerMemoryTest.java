@@ -1,5 +1,6 @@
 package io.cleave.core.sim;
 
+import io.cleave.core.ring.TopicNames;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.group.GroupError;
@@ -21,7 +22,10 @@ class ProducerMemoryTest {
     private static final ClusterShape SMALL =
             ClusterShape.plain().withLimits(ClusterShape.plain().limits().withMemory(TopicMemory.withLimit(200_000)));
 
-    /** Three times what the limit has room for. */
+    /** So many stock producers take 128 bytes of a crowd. */
+    private static final int FLEET = 4;
+
+    /** In fleets, three times what the limit has room for. */
     private static final int FLOOD = 4700;
 
     @Test
@@ -29,14 +33,14 @@ class ProducerMemoryTest {
         Scenario.idle(SMALL, s -> {
             GroupMemoryTest.addTenants(s);
             for (NodeHost node : s.cluster.nodes) {
-                assertThat(start(s, topicAt(s, node, "a."), 0, FLOOD))
+                assertThat(startFleets(s, topicAt(s, node, "a."), 0, FLOOD))
                         .containsOnly(Outcome.OK, Outcome.TOO_MANY_PRODUCERS);
             }
             String others = topicAt(s, s.cluster.nodes.get(0), "b.");
 
-            assertThat(start(s, others, 0, 100)).containsOnly(Outcome.OK);
+            assertThat(startFleets(s, others, 0, 100)).containsOnly(Outcome.OK);
             loseOwnerOf(s, others);
-            assertThat(start(s, others, 100, 10)).containsOnly(Outcome.OK);
+            assertThat(startFleets(s, others, 100, 10)).containsOnly(Outcome.OK);
         });
     }
 
@@ -44,11 +48,11 @@ class ProducerMemoryTest {
     void withoutTenantsTheyLeaveTheReserveAndAFullHeirStillTakesWritersThatRestart() {
         Scenario.idle(SMALL, s -> {
             String topic = topicAt(s, s.cluster.nodes.get(0), "any");
-            s.cluster.nodes.forEach(node -> start(s, topicAt(s, node, "any"), 0, node.id() == 0 ? 1000 : FLOOD));
+            s.cluster.nodes.forEach(node -> startFleets(s, topicAt(s, node, "any"), 0, node.id() == 0 ? 1000 : FLOOD));
 
             loseOwnerOf(s, topic);
 
-            assertThat(start(s, topic, FLOOD, 100)).containsOnly(Outcome.OK);
+            assertThat(startFleets(s, topic, FLOOD, 100)).containsOnly(Outcome.OK);
         });
     }
 
@@ -58,13 +62,13 @@ class ProducerMemoryTest {
             GroupMemoryTest.addTenants(s);
             String topic = topicAt(s, s.cluster.nodes.get(0), "a.");
             for (NodeHost node : s.cluster.nodes) {
-                assertThat(start(s, topicAt(s, node, "a."), 0, 600)).containsOnly(Outcome.OK);
+                assertThat(startFleets(s, topicAt(s, node, "a."), 0, 600)).containsOnly(Outcome.OK);
             }
 
             loseOwnerOf(s, topic);
 
-            assertThat(start(s, topic, 600, 100)).containsOnly(Outcome.OK);
-            assertThat(start(s, topic, 700, 300).subList(200, 300)).containsOnly(Outcome.TOO_MANY_PRODUCERS);
+            assertThat(startFleets(s, topic, 600, 100)).containsOnly(Outcome.OK);
+            assertThat(startFleets(s, topic, 700, 300).subList(200, 300)).containsOnly(Outcome.TOO_MANY_PRODUCERS);
         });
     }
 
@@ -73,16 +77,16 @@ class ProducerMemoryTest {
         Scenario.idle(SMALL, s -> {
             NodeHost node = GroupMemoryTest.addTenants(s);
             String sound = topicAt(s, node, "a.");
-            assertThat(start(s, sound, 0, 100)).containsOnly(Outcome.OK);
+            assertThat(startFleets(s, sound, 0, 100)).containsOnly(Outcome.OK);
             int topics = 0;
             while (start(s, topicAt(s, node, "b." + topics + "."), 0, 1).contains(Outcome.OK)) {
                 assertThat(++topics).isLessThan(FLOOD);
             }
             String flooded = topicAt(s, node, "b.0.");
-            assertThat(start(s, flooded, 0, 400).subList(250, 400)).containsOnly(Outcome.TOO_MANY_PRODUCERS);
+            assertThat(startFleets(s, flooded, 0, 400).subList(250, 400)).containsOnly(Outcome.TOO_MANY_PRODUCERS);
             s.world.runFor(45 * World.SECOND);
 
-            assertThat(start(s, sound, 100, 100)).containsOnly(Outcome.OK);
+            assertThat(startFleets(s, sound, 100, 100)).containsOnly(Outcome.OK);
             assertThat(start(s, flooded, 400, 1)).containsOnly(Outcome.TOO_MANY_PRODUCERS);
         });
     }
@@ -102,7 +106,7 @@ class ProducerMemoryTest {
                             .mapToObj(i -> start(s, topicAt(s, node, "b." + i + "."), 1, 3))
                             .flatMap(List::stream))
                     .containsOnly(Outcome.OK, Outcome.TOO_MANY_PRODUCERS);
-            assertThat(start(s, sound, 1, 50)).containsOnly(Outcome.OK);
+            assertThat(startFleets(s, sound, 1, 50)).containsOnly(Outcome.OK);
         });
     }
 
@@ -125,8 +129,8 @@ class ProducerMemoryTest {
             assertThat(start(s, topicAt(s, node, "b.0."), 1, 1)).containsOnly(Outcome.TOO_MANY_PRODUCERS);
             assertThat(GroupMemoryTest.commit(s, node, readers, 1, 5, "")).isEqualTo(GroupError.NONE);
             for (String topic : sound) {
-                assertThat(start(s, topic, 1, 10)).containsOnly(Outcome.OK);
-                assertThat(start(s, topic, 11, 100)).endsWith(Outcome.TOO_MANY_PRODUCERS);
+                assertThat(startFleets(s, topic, 1, 10)).containsOnly(Outcome.OK);
+                assertThat(startFleets(s, topic, 11, 100)).endsWith(Outcome.TOO_MANY_PRODUCERS);
             }
         });
     }
@@ -138,9 +142,9 @@ class ProducerMemoryTest {
             String crowded = topicAt(s, node, "a.");
             String small = topicAt(s, node, "a.small.");
             String others = topicAt(s, node, "b.");
-            start(s, others, 0, 100);
-            start(s, small, 0, 5);
-            assertThat(start(s, crowded, 0, FLOOD)).contains(Outcome.TOO_MANY_PRODUCERS);
+            startFleets(s, others, 0, 100);
+            startFleets(s, small, 0, 5);
+            assertThat(startFleets(s, crowded, 0, FLOOD)).contains(Outcome.TOO_MANY_PRODUCERS);
 
             s.world.runFor(Append.SURELY_REMEMBERED.plus(Duration.ofMinutes(3)).toNanos());
 
@@ -221,8 +225,26 @@ class ProducerMemoryTest {
                 .toList();
     }
 
+    /** A fleet is let in if all its producers are. */
+    static List<Outcome> startFleets(Scenario s, String topic, int firstFleet, int fleets) {
+        List<Append> batches = IntStream.range(firstFleet * FLEET, (firstFleet + fleets) * FLEET)
+                .mapToObj(member -> batchOfFleets(topic, member))
+                .toList();
+        List<Appended> answers = s.appendAll(s.ownerOf(topic), batches);
+        return IntStream.range(0, fleets)
+                .mapToObj(fleet -> answers.subList(fleet * FLEET, (fleet + 1) * FLEET).stream()
+                        .map(Appended::outcome)
+                        .reduce(Outcome.OK, (earlier, next) -> earlier == Outcome.OK ? next : earlier))
+                .toList();
+    }
+
+    private static Append batchOfFleets(String topic, int member) {
+        long id = TopicNames.hash("member" + member) >>> 1;
+        return new Append(PartitionRef.named(topic), true, id, 1, 0, 1, 10_000, 11, ByteBuffer.allocate(8));
+    }
+
     private static Appended repeatSecondBatch(Scenario s, String topic) {
-        return s.appendAll(s.ownerOf(topic), List.of(firstBatch(topic, 1))).get(0);
+        return s.appendAll(s.ownerOf(topic), List.of(batchOfFleets(topic, 1))).get(0);
     }
 
     /** Its epoch tells it from a forgotten producer's. */

@@ -32,7 +32,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Five nodes with six partitions each, and memory for about 180 topics besides the reserve. */
+/** Five nodes with six partitions each, and memory for about 390 topics besides the reserve. */
 class TopicLimitTest {
     static final ClusterShape SMALL = new ClusterShape(
             5,
@@ -53,7 +53,7 @@ class TopicLimitTest {
             List<String> created = fill(s, node);
             String another = namesOf(s, node, "another/").findFirst().orElseThrow();
 
-            assertThat(created).hasSizeBetween(130, 180);
+            assertThat(created).hasSizeBetween(340, 390);
             assertThat(s.append(node, another)).isEqualTo(Outcome.TOO_MANY_TOPICS);
             assertThat(s.manage(node, TopicAction.CHECK, another)).isEqualTo(Outcome.NO_SUCH_TOPIC);
             assertThat(s.append(node, created.get(0))).isEqualTo(Outcome.OK);
@@ -78,7 +78,7 @@ class TopicLimitTest {
             assertThat(groups.stream().map(group -> commit(s, node, group, 1)).distinct())
                     .containsExactly(GroupError.NONE, GroupError.INVALID_COMMIT_OFFSET_SIZE);
             assertThat(commit(s, node, groups.get(0), 2)).isEqualTo(GroupError.NONE);
-            assertThat(fill(s, node)).hasSizeGreaterThan(50);
+            assertThat(fill(s, node)).hasSizeGreaterThan(110);
         });
     }
 
@@ -139,7 +139,7 @@ class TopicLimitTest {
                     .forEach(node -> s.manageAll(
                             node,
                             TopicAction.CREATE,
-                            namesOf(s, node, "filler/").limit(100).toList()));
+                            namesOf(s, node, "filler/").limit(220).toList()));
             s.manage(victim, TopicAction.CREATE, heavy);
             String group = GroupMemoryTest.groupsAt(s, victim, "readers", 1).get(0);
             GroupMemoryTest.commit(s, victim, group, 0, 1, "");
@@ -175,17 +175,12 @@ class TopicLimitTest {
     void newProducersCannotFillTheHeapEither() {
         Scenario.idle(SMALL, s -> {
             String topic = "shared";
-            NodeHost node = s.ownerOf(topic);
-            List<Append> newcomers = IntStream.range(0, 3000)
-                    .mapToObj(producer -> new Batch(0, topic, producer, 0, 1, 0).attempt(0))
-                    .toList();
 
-            List<Appended> answers =
-                    s.awaitAnswer(answer -> node.call(broker -> broker.append(Broker.NO_RING, newcomers, answer)));
+            List<Outcome> outcomes = ProducerMemoryTest.startFleets(s, topic, 0, 3000);
 
             // The limit has room for 780, less what the other topics take. The reserve isn't for them.
-            assertThat(answers.get(500).outcome()).isEqualTo(Outcome.OK);
-            assertThat(answers.subList(780, 3000)).containsOnly(Appended.without(Outcome.TOO_MANY_PRODUCERS));
+            assertThat(outcomes.get(500)).isEqualTo(Outcome.OK);
+            assertThat(outcomes.subList(780, 3000)).containsOnly(Outcome.TOO_MANY_PRODUCERS);
         });
     }
 
@@ -221,7 +216,7 @@ class TopicLimitTest {
 
     /** Returns the topics that there was room for. */
     static List<String> fill(Scenario s, NodeHost node) {
-        List<String> names = namesOf(s, node, "filler/").limit(400).toList();
+        List<String> names = namesOf(s, node, "filler/").limit(800).toList();
         List<Outcome> outcomes = s.manageAll(node, TopicAction.CREATE, names);
         assertThat(outcomes).containsOnly(Outcome.OK, Outcome.TOO_MANY_TOPICS);
         return names.subList(0, outcomes.indexOf(Outcome.TOO_MANY_TOPICS));

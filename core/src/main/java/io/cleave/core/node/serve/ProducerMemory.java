@@ -1,5 +1,6 @@
 package io.cleave.core.node.serve;
 
+import java.util.stream.Stream;
 import io.cleave.core.access.Scope;
 import io.cleave.core.access.TenantPrefixes;
 import io.cleave.core.access.Token;
@@ -67,6 +68,8 @@ public final class ProducerMemory {
         }
     }
 
+    final ProducerTrouble trouble = new ProducerTrouble();
+
     private final OwnerState state;
     private final TopicMemory memory;
     private final GrowthRoom growth;
@@ -126,6 +129,13 @@ public final class ProducerMemory {
                 recount.add(topic, more);
             }
         }
+    }
+
+    /** What an operator should know. */
+    public Stream<String> trouble(long nowNanos) {
+        long held = state.topicHeapBytes();
+        long ofCrowds = count.byTenant.values().stream().mapToLong(Long::longValue).sum();
+        return trouble.describe(held >= memory.limitBytes() / 10 * 9 && ofCrowds >= held / 4, nowNanos);
     }
 
     /** A range has come, with its topics. */

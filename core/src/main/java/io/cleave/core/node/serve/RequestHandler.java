@@ -276,12 +276,13 @@ public final class RequestHandler {
         }
         boolean isNewcomer = topic.wouldGainProducer(append);
         boolean grows = isNewcomer || topic.wouldGrowProducer(append);
-        if (topic.lacksRoomFor(append, state.log.formatLevel()) || (grows && !memory.admits(topic, isNewcomer))) {
-            if (crowdSearches.searchIfDue(
-                    topic.hash(), nowNanos, () -> topic.forgetIdleProducers(nowMillis, nowNanos))) {
-                store.replaceWith(topic);
-            }
-            return Appended.without(Outcome.TOO_MANY_PRODUCERS);
+        if (topic.lacksRoomFor(append, state.log.formatLevel())) {
+            memory.trouble.topicIsFull(topic, nowNanos);
+            return refuseProducer(topic);
+        }
+        if (grows && !memory.admits(topic, isNewcomer)) {
+            memory.trouble.memoryIsFull(nowNanos);
+            return refuseProducer(topic);
         }
         if (obstacle != Outcome.OK) {
             return Appended.without(obstacle);
@@ -307,6 +308,13 @@ public final class RequestHandler {
             memory.admitted(topic, topic.heapBytes() - bytesBefore);
         }
         return appended;
+    }
+
+    private Appended refuseProducer(Topic topic) {
+        if (crowdSearches.searchIfDue(topic.hash(), nowNanos, () -> topic.forgetIdleProducers(nowMillis, nowNanos))) {
+            store.replaceWith(topic);
+        }
+        return Appended.without(Outcome.TOO_MANY_PRODUCERS);
     }
 
     /** For a batch that the topic has been found to take. */

@@ -70,6 +70,7 @@ class LogEntryFuzzTest extends FuzzTarget {
         List<byte[]> entries = new ArrayList<>();
         OwnLog log = ListWriter.log(LOG, entries);
         Topic topic = Topic.created("t");
+        topic.pin();
         ItemMap staged = new ItemMap();
         staged.put(topic, 1);
         Stage stage = new Stage(1, HashRange.ALL, staged, log);

@@ -1,0 +1,240 @@
+package io.cleave.core.item;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import io.cleave.core.bytes.ByteReader;
+import io.cleave.core.bytes.ByteWriter;
+import io.cleave.core.log.RecordPosition;
+import io.cleave.core.ring.HashRange;
+import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.table.FormatLevel;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.AppendRecord;
+import io.cleave.core.topic.Appended;
+import io.cleave.core.topic.KnownProducers;
+import io.cleave.core.topic.Topic;
+import io.cleave.core.topic.settings.TopicSetting;
+import io.cleave.core.topic.settings.TopicSettings;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A topic that is packed between its uses behaves as one that stays an object. */
+class PackedTopicsTest {
+    private static final long NOW = 1_800_000_000_000L;
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final ItemMap map = new ItemMap();
+
+    @Test
+    void everyLevelStoresTheSameBytesThroughGrowthCutsAndRemovals() {
+        TreeMap<Long, Topic> twins = new TreeMap<>();
+        for (int step = 0; step < 60_000; step++) {
+            PartitionRef ref = PartitionRef.named("t" + (random.nextInt(1500) >> random.nextInt(6)), step % 2)
+                    .inLife(1);
+            Topic twin = twins.computeIfAbsent(ref.hash(), hash -> Topic.created(ref));
+            Topic topic = Objects.requireNonNullElseGet(map.get(ref.hash()), () -> Topic.created(ref));
+            long producer = random.nextInt(1 + Math.floorMod(ref.hash(), 40));
+            for (Topic each : List.of(topic, twin)) {
+                append(each, producer, producer % 2 == 0 ? Append.NO_DIGEST : step + 1, NOW + step);
+            }
+            map.put(topic, 7);
+            if (step % 500 == 0) {
+                map.remove(ref.hash());
+                twins.remove(ref.hash());
+                HashRange range = HashRange.evenShare(random.nextInt(7), 7);
+                map.paste(range, map.cutOut(range));
+                map.write(range, 0, new ItemRun(new ByteWriter(0), FormatLevel.SIXTH, 1 << 30).withUpkeepAt(NOW));
+            }
+            if (random.nextInt(8) == 0) {
+                map.packIdle();
+            }
+        }
+
+        for (int level = FormatLevel.FIRST; level <= FormatLevel.newest(); level++) {
+            map.packIdle();
+            assertThat(objects(map)).isLessThan(twins.size() / 10);
+            ByteWriter expected = new ByteWriter(0);
+            for (Topic twin : twins.values()) {
+                ItemCodec.write(twin, 7, level, expected);
+            }
+            assertThat(written(map, level)).isEqualTo(expected.toBytes());
+            ItemMap copy = new ItemMap();
+            copy.putAll(new ByteReader(expected.toBytes()));
+            assertThat(objects(copy)).isLessThan(twins.size() / 10);
+            assertThat(written(copy, level)).isEqualTo(expected.toBytes());
+        }
+    }
+
+    @Test
+    void aTopicThatWasKeptBeyondItsTurnIsRefusedUnlessItWasPinned() {
+        Topic kept = put("kept");
+        Topic pinned = put("pinned");
+        pinned.pin();
+        long hash = kept.hash();
+
+        map.packIdle();
+
+        assertThatIllegalStateException().isThrownBy(() -> map.put(kept, 1));
+        assertThat(map.get(hash)).isNotNull().isNotSameAs(kept);
+        assertThat(map.get(pinned.hash())).isSameAs(pinned);
+    }
+
+    @Test
+    void aTopicThatHasHadSettingsStaysAnObjectSinceBackgroundWorkMayStillHaveIt() {
+        Topic topic = put("t");
+        topic.configure(TopicSettings.NONE.changedTo(Map.of(TopicSetting.RETENTION_BYTES, 1000L)));
+        map.put(topic, 1);
+        topic.configure(topic.settings().changedTo(Map.of()));
+        map.put(topic, 2);
+
+        map.packIdle();
+
+        assertThat(map.get(topic.hash())).isSameAs(topic);
+    }
+
+    @Test
+    void checkpointsForgetAPackedTopicsProducerAfterADayAndAnHourOfWatchingAndUnpackItOnlyThen() {
+        long hash = put("t").hash();
+        append(topicAt(hash), 1, Append.NO_DIGEST, NOW);
+        append(topicAt(hash), 2, Append.NO_DIGEST, NOW);
+
+        assertThat(checkpointAt(Duration.ofHours(23))).isZero();
+        assertThat(checkpointAt(Duration.ofHours(30))).isOne();
+        append(topicAt(hash), 2, Append.NO_DIGEST, NOW);
+        checkpointAt(Duration.ofHours(30).plusMinutes(59));
+        assertThat(producersAt(hash)).containsExactly(1L, 2L);
+        checkpointAt(Duration.ofHours(31));
+        assertThat(producersAt(hash)).containsExactly(2L);
+        checkpointAt(Duration.ofHours(32));
+        assertThat(producersAt(hash)).isEmpty();
+        assertThat(checkpointAt(Duration.ofHours(33))).isZero();
+    }
+
+    @Test
+    void andOneWhoseWriteIsDatedDaysAhead() {
+        long hash = put("t").hash();
+        append(topicAt(hash), 1, Append.NO_DIGEST, NOW + Duration.ofDays(9).toMillis());
+
+        checkpointAt(Duration.ZERO);
+        checkpointAt(Duration.ofHours(1));
+
+        assertThat(producersAt(hash)).isEmpty();
+    }
+
+    @Test
+    void aPackedTopicRemembersWhichRenumberedBatchItHasRefused() {
+        long hash = put("t").hash();
+        append(topicAt(hash), 1, 11, NOW);
+
+        List<Object> answers = new ArrayList<>();
+        for (int epoch : List.of(1, 1, 2)) {
+            Append again = new Append(topicAt(hash).ref(), false, 1, epoch, 0, 1, NOW, 11, ByteBuffer.allocate(1));
+            answers.add(topicAt(hash).answerWithoutStoring(again));
+            map.packIdle();
+            assertThat(objects(map)).isZero();
+        }
+
+        assertThat(answers).containsExactly(Appended.UNPROVABLE_RETRY, Appended.UNPROVABLE_RETRY, null);
+    }
+
+    @Test
+    void aListPassesOverWhatAnEarlierOneFoundUnlistedUntilThatOrThePrefixesChange() {
+        IntStream.range(0, 2000).forEach(i -> put("device." + i));
+        put("orders");
+        map.packIdle();
+        assertThat(visitedByList("device.")).hasSize(2001);
+
+        Topic busy = topicAt(PartitionRef.named("device.1").hash());
+        append(busy, 1, Append.NO_DIGEST, NOW);
+        map.put(busy, 1);
+        Topic feed = topicAt(PartitionRef.named("device.2").hash());
+        feed.configure(TopicSettings.NONE.changedTo(Map.of(TopicSetting.FEED, 1L)));
+        map.put(feed, 1);
+        IntStream.range(2000, 4000).forEach(i -> put("device." + i));
+        map.packIdle();
+
+        assertThat(visitedByList("device.")).hasSize(2002).contains("orders", "device.2", "device.3999");
+        assertThat(visitedByList("device.")).containsExactly("orders");
+        assertThat(visitedByList("other.")).hasSize(4001);
+    }
+
+    private List<String> visitedByList(String unlisted) {
+        List<String> visited = new ArrayList<>();
+        map.skimListed(HashRange.ALL, List.of(unlisted), view -> {
+            if (view.name().startsWith(unlisted)) {
+                view.markUnlisted();
+            }
+            return visited.add(view.name());
+        });
+        return visited;
+    }
+
+    /** Returns how many topics it has unpacked. */
+    private int checkpointAt(Duration later) {
+        map.packIdle();
+        long wallMillis = NOW + later.toMillis();
+        ItemRun run = new ItemRun(
+                new ByteWriter(0),
+                FormatLevel.newest(),
+                1 << 30,
+                Integer.MAX_VALUE,
+                (item, stamp) -> ((Topic) item).forgetIdleProducers(wallMillis, later.toNanos()));
+        map.write(HashRange.ALL, 0, run.withUpkeepAt(wallMillis));
+        int unpacked = objects(map);
+        map.packIdle();
+        assertThat(objects(map)).isZero();
+        return unpacked;
+    }
+
+    private List<Long> producersAt(long hash) {
+        return KnownProducers.of(topicAt(hash)).producers().stream()
+                .map(KnownProducers.Producer::id)
+                .toList();
+    }
+
+    private Topic put(String name) {
+        Topic topic = Topic.created(name);
+        map.put(topic, 0);
+        return topic;
+    }
+
+    private Topic topicAt(long hash) {
+        return Objects.requireNonNull(map.get(hash));
+    }
+
+    private static void append(Topic topic, long producer, int digest, long wallMillis) {
+        RecordPosition position = new RecordPosition(1, topic.end(), 20);
+        topic.applyAppend(
+                new AppendRecord(topic.hash(), topic.end(), 1, producer, 0, wallMillis, digest),
+                100,
+                position,
+                wallMillis);
+        for (long batches = topic.end(); batches % 16 == 0; batches /= 16) {
+            topic.applyIndexNode(position);
+        }
+    }
+
+    private static int objects(ItemMap map) {
+        int[] objects = {0};
+        map.skim(HashRange.ALL, view -> {
+            objects[0] += view.unlessPacked() == null ? 0 : 1;
+            return true;
+        });
+        return objects[0];
+    }
+
+    private static byte[] written(ItemMap map, int formatLevel) {
+        ByteWriter out = new ByteWriter(0);
+        map.write(HashRange.ALL, 0, new ItemRun(out, formatLevel, Long.MAX_VALUE));
+        return out.toBytes();
+    }
+}
