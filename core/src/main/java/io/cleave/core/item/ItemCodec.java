@@ -1,6 +1,5 @@
 package io.cleave.core.item;
 
-import io.cleave.core.topic.PackedTopic;
 import io.cleave.core.Invariant;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
@@ -8,6 +7,7 @@ import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.ring.ItemFlags;
 import io.cleave.core.ring.RingItem;
 import io.cleave.core.table.FormatLevel;
+import io.cleave.core.topic.PackedTopic;
 
 /**
  * The stored form of an item, in logs and in hand-overs: its stamp, hash and name, a header, and its kind's body. The hash

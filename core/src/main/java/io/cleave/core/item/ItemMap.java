@@ -1,10 +1,8 @@
 package io.cleave.core.item;
 
-import io.cleave.core.bytes.ByteWriter;
-import java.util.function.Predicate;
-import java.util.Arrays;
 import io.cleave.core.Invariant;
 import io.cleave.core.bytes.ByteReader;
+import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.group.Group;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.HashRanges;
@@ -13,12 +11,14 @@ import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Topic;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

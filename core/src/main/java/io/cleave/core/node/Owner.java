@@ -306,7 +306,7 @@ public final class Owner implements Logs.Listener {
         if (now >= troubleDueNanos) {
             troubleDueNanos = now + TROUBLE_INTERVAL_NANOS;
             deliveryTrouble = Stream.of(feeds.trouble(now), carriers.trouble(now).stream(), producers.trouble(now))
-.flatMap(each -> each)
+                    .flatMap(each -> each)
                     .collect(Collectors.joining("; "));
         }
         return deliveryTrouble;

@@ -1,7 +1,7 @@
 package io.cleave.core.ring;
 
 /**
- * The sixteen bits that say which optional parts a stored {@link RingItem} has. No bit has two meanings. {@code
+ * The sixteen bits that say which optional parts a stored {@link RingItem} has. No bit has two meanings in one header. {@code
  * docs/internals/formats.md} lists those that are set aside for later features.
  */
 public final class ItemFlags {

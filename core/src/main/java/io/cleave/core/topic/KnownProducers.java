@@ -1,6 +1,5 @@
 package io.cleave.core.topic;
 
-import java.util.Arrays;
 import java.util.List;
 
 /** The producers that a topic remembers, or why they can't be told. */

@@ -4,7 +4,6 @@ import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.table.FormatLevel;
-import java.util.Arrays;
 
 /**
  * The size and digest of a stock producer's latest batches. Its sequence numbers alone don't prove that a batch is a retry,

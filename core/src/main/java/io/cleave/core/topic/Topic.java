@@ -226,7 +226,7 @@ public final class Topic implements RingItem {
 
     /** The part of {@link #heapBytes} that is for more producers than a few. */
     public int crowdHeapBytes() {
-        return producers instanceof ProducerCrowd crowd ? crowd.bytes() : 0;
+        return producers instanceof ProducerCrowd ? producers.heapBytes(isPackable()) : 0;
     }
 
     /** Whether one more would add nothing to {@link #crowdHeapBytes}. */

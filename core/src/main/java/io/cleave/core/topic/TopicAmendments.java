@@ -1,6 +1,5 @@
 package io.cleave.core.topic;
 
-import io.cleave.core.ring.ItemFlags;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.MalformedException;
@@ -8,6 +7,7 @@ import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.ordering.ChangeRecord;
 import io.cleave.core.ordering.Entry;
+import io.cleave.core.ring.ItemFlags;
 import io.cleave.core.table.FormatLevel;
 import java.util.List;
 import java.util.Objects;

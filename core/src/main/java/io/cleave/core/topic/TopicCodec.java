@@ -1,13 +1,12 @@
 package io.cleave.core.topic;
 
-import static io.cleave.core.ring.ItemFlags.HAS_CROWD;
-import java.util.List;
 import static io.cleave.core.ring.ItemFlags.DELETED;
 import static io.cleave.core.ring.ItemFlags.HAS_ABORTS;
 import static io.cleave.core.ring.ItemFlags.HAS_ARCHIVE;
 import static io.cleave.core.ring.ItemFlags.HAS_CHANGES;
 import static io.cleave.core.ring.ItemFlags.HAS_COUNT;
 import static io.cleave.core.ring.ItemFlags.HAS_COUNTERS;
+import static io.cleave.core.ring.ItemFlags.HAS_CROWD;
 import static io.cleave.core.ring.ItemFlags.HAS_CURSOR;
 import static io.cleave.core.ring.ItemFlags.HAS_FED_OFFSET;
 import static io.cleave.core.ring.ItemFlags.HAS_FORGOTTEN;
@@ -26,6 +25,7 @@ import io.cleave.core.ring.TopicNames;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.settings.RecordAges;
 import io.cleave.core.topic.settings.TopicSettings;
+import java.util.List;
 import java.util.Objects;
 
 /** The stored form of a {@link Topic}, from the end of the header that all items have. */

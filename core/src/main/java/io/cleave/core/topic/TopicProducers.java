@@ -1,11 +1,10 @@
 package io.cleave.core.topic;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -179,8 +178,8 @@ final class TopicProducers {
         // A crowd's earliest write may have been followed by another of the same producer.
         if (!expired.isEmpty() || (mayHaveOld && watch.isEmpty())) {
             Set<ProducerState> gone = new HashSet<>(expired);
-            topic.producers =
-                    Producers.of(all.stream().filter(each -> !gone.contains(each)).toList());
+            topic.producers = Producers.of(
+                    all.stream().filter(each -> !gone.contains(each)).toList());
         }
         topic.watch = watch.isEmpty() ? null : watch;
         return expired;

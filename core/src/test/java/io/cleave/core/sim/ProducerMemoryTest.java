@@ -1,11 +1,11 @@
 package io.cleave.core.sim;
 
-import io.cleave.core.ring.TopicNames;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.group.GroupError;
 import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.ring.TopicNames;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.Outcome;

@@ -1,8 +1,5 @@
 package io.cleave.core.sim;
 
-import io.cleave.core.topic.TopicInternals;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.bytes.ByteWriter;
@@ -10,9 +7,12 @@ import io.cleave.core.item.ItemMap;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.topic.Topic;
+import io.cleave.core.topic.TopicInternals;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.assertj.core.extractor.Extractors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares an owner's topics, field by field, with what its heir would replay. Comparing their encodings would miss a field that
@@ -21,7 +21,15 @@ import org.assertj.core.extractor.Extractors;
 final class ReplayAudit {
     /** Each owner works these out anew, or may do without them. The producers are compared one by one, whatever blocks hold them. */
     private static final String[] UNSTORED = {
-        "ages.counting", "ages.countedAtNanos", "ages.countedAtMillis", "ages.marks.ageMs", "rare.counters", "changes", "watch", "isPinned", "producers"
+        "ages.counting",
+        "ages.countedAtNanos",
+        "ages.countedAtMillis",
+        "ages.marks.ageMs",
+        "rare.counters",
+        "changes",
+        "watch",
+        "isPinned",
+        "producers"
     };
 
     private ReplayAudit() {}

@@ -1,8 +1,7 @@
 package io.cleave.core.node.handover;
 
-import io.cleave.core.item.ItemRun;
 import io.cleave.core.bytes.ByteWriter;
-import io.cleave.core.item.ItemCodec;
+import io.cleave.core.item.ItemRun;
 import io.cleave.core.log.KnownStarts;
 import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.NodeEnvironment;

@@ -1,6 +1,5 @@
 package io.cleave.core.node.keep;
 
-import io.cleave.core.ring.RingItem;
 import io.cleave.core.archive.Archive;
 import io.cleave.core.node.serve.Keeping;
 import io.cleave.core.node.serve.TopicStore;
@@ -11,6 +10,7 @@ import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.protocol.Sweep;
 import io.cleave.core.rewrite.RewritePlan;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.ring.RingItem;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.CompactionState;
 import io.cleave.core.topic.Topic;

@@ -1,7 +1,5 @@
 package io.cleave.core.node.keep;
 
-import io.cleave.core.topic.settings.TopicSettings;
-import io.cleave.core.ring.RingItem;
 import io.cleave.core.Bugs;
 import io.cleave.core.Futures;
 import io.cleave.core.node.serve.Keeping;
@@ -10,10 +8,12 @@ import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.HashRanges;
+import io.cleave.core.ring.RingItem;
 import io.cleave.core.table.LogCut;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.KeptView;
 import io.cleave.core.topic.Topic;
+import io.cleave.core.topic.settings.TopicSettings;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

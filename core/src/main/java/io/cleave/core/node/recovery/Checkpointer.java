@@ -1,9 +1,8 @@
 package io.cleave.core.node.recovery;
 
-import io.cleave.core.item.ItemRun;
 import io.cleave.core.Clock;
 import io.cleave.core.bytes.ByteWriter;
-import io.cleave.core.item.ItemCodec;
+import io.cleave.core.item.ItemRun;
 import io.cleave.core.lifecycle.Losses;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.RecordKind;

@@ -1,7 +1,7 @@
 package io.cleave.core.node.serve;
 
-import io.cleave.core.item.ItemView;
 import io.cleave.core.item.ItemMap;
+import io.cleave.core.item.ItemView;
 import io.cleave.core.load.Load;
 import io.cleave.core.load.LoadSample;
 import io.cleave.core.node.state.OwnerState;
@@ -9,8 +9,6 @@ import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
-import io.cleave.core.ring.RingItem;
-import io.cleave.core.topic.Topic;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,16 +1,13 @@
 package io.cleave.core.node.serve;
 
-import java.util.function.Predicate;
-import io.cleave.core.item.ItemView;
 import io.cleave.core.access.Scope;
-import io.cleave.core.item.ItemMap;
+import io.cleave.core.item.ItemView;
 import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
-import io.cleave.core.ring.RingItem;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicInfo;
@@ -19,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Predicate;
 
 /**
  * An owner's part in listing topics. It scans one short slice in each step of the node's thread, so that appends are
@@ -105,8 +103,8 @@ public final class NameScanner {
         @Override
         public boolean test(ItemView view) {
             String name = view.isTopic() ? view.name() : null;
-            boolean mayBeMember =
-                    !(view.unlessPacked() instanceof Topic topic) || topic.settings().mayBeMember();
+            boolean mayBeMember = !(view.unlessPacked() instanceof Topic topic)
+                    || topic.settings().mayBeMember();
             if (name != null && mayBeMember && Scope.matches(question.excluded(), name)) {
                 view.markUnlisted();
             } else if (name != null

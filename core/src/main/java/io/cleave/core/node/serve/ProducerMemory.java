@@ -1,6 +1,5 @@
 package io.cleave.core.node.serve;
 
-import java.util.stream.Stream;
 import io.cleave.core.access.Scope;
 import io.cleave.core.access.TenantPrefixes;
 import io.cleave.core.access.Token;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,7 +134,8 @@ public final class ProducerMemory {
     /** What an operator should know. */
     public Stream<String> trouble(long nowNanos) {
         long held = state.topicHeapBytes();
-        long ofCrowds = count.byTenant.values().stream().mapToLong(Long::longValue).sum();
+        long ofCrowds =
+                count.byTenant.values().stream().mapToLong(Long::longValue).sum();
         return trouble.describe(held >= memory.limitBytes() / 10 * 9 && ofCrowds >= held / 4, nowNanos);
     }
 

@@ -30,16 +30,18 @@ final class ProducerTrouble {
     Stream<String> describe(boolean fillMemory, long nowNanos) {
         Stream.Builder<String> troubles = Stream.builder();
         if (nowNanos < fullTopicUntilNanos) {
-            troubles.add(("the topic %s has had too many producers, and refuses new ones until others have been silent for %d minutes;"
-                            + " have its writers reuse their producers, or give it more partitions")
-                    .formatted(fullTopic, Append.SURELY_REMEMBERED.toMinutes()));
+            troubles.add(
+                    ("the topic %s has had too many producers, and refuses new ones until others have been silent for %d minutes;"
+                                    + " have its writers reuse their producers, or give it more partitions")
+                            .formatted(fullTopic, Append.SURELY_REMEMBERED.toMinutes()));
         }
         if (fillMemory) {
             troubles.add("producers take much of the memory for topics, since a topic remembers each for a day;"
                     + " have writers reuse their producers, or split the node's partitions");
         }
         if (nowNanos < noMemoryUntilNanos) {
-            troubles.add("new producers are refused, since the memory for topics, or their token's share of it, is used up");
+            troubles.add(
+                    "new producers are refused, since the memory for topics, or their token's share of it, is used up");
         }
         return troubles.build();
     }

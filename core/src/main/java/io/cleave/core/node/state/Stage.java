@@ -1,11 +1,11 @@
 package io.cleave.core.node.state;
 
-import io.cleave.core.item.ItemRun;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.item.ItemCodec;
 import io.cleave.core.item.ItemMap;
+import io.cleave.core.item.ItemRun;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.ordering.Tenure;
