@@ -74,6 +74,11 @@ public final class GroupCoordinator {
         transactions.end(producer, commits);
     }
 
+    /** For {@linkplain VoidOffsets#candidatesIn candidates} whose topics have been found to be missing. */
+    public void dropVoid(List<GroupChange.PutOffset> offsets) {
+        VoidOffsets.drop(editor, offsets);
+    }
+
     /** Removes members that have timed out, ends rebalances that are due, and expires offsets. */
     public void tick() {
         membership.tick();

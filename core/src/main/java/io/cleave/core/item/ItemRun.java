@@ -6,7 +6,7 @@ import io.cleave.core.topic.PackedTopic;
 
 /** A run of stored items that {@link ItemMap#write} adds to. It copies packed topics without unpacking them. */
 public final class ItemRun {
-    /** Sees an item just before it is written, and may change it. It is shown a packed topic only if that is due for upkeep. */
+    /** Sees an item just before it is written, and may change it. It isn't shown a packed topic that has no record of changes and isn't due for upkeep. */
     public interface Visitor {
         void visit(RingItem item, long stamp);
     }

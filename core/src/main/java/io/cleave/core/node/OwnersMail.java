@@ -17,6 +17,7 @@ final class OwnersMail {
     static void deliver(Owner owner, Address from, Message message, LongConsumer heardOfRing) {
         if (message instanceof Directory.Managed answer) {
             owner.topics.driver.receive(answer);
+            owner.groups.pruner.receive(answer);
         } else if (message instanceof Fed fed) {
             owner.feeds.receive(from, fed);
         } else if (message instanceof Carried.Errands errands) {

@@ -34,6 +34,8 @@ public final class ChangeRecord {
     private static final int BASE_HEAP_BYTES = 112;
 
     private static final int HEAP_BYTES_PER_ENTRY = 160;
+    private static final int BASE_PACKED_BYTES = 24;
+    private static final int PACKED_BYTES_PER_ENTRY = 48;
 
     /** In the order that they were noted. */
     private final List<Entry> entries = new ArrayList<>(1);
@@ -56,6 +58,26 @@ public final class ChangeRecord {
     public void writeTo(ByteWriter out) {
         out.varint(clock).varint(entries.size());
         entries.forEach(entry -> entry.writeTo(out));
+    }
+
+    /** What its owner has set and doesn't store, for an item that is held as bytes. */
+    public void writeUnstored(ByteWriter out) {
+        out.signedVarint(startedAtNanos).signedVarint(inheritedThrough);
+    }
+
+    public void readUnstored(ByteReader in) {
+        startedAtNanos = in.signedVarint();
+        inheritedThrough = in.signedVarint();
+    }
+
+    /** Whether it is quickly read and written, as that of a topic which has only been created is. */
+    public boolean isBrief() {
+        return entries.size() <= FEW_ENTRIES && subjects() == 0;
+    }
+
+    /** About what a brief one takes as bytes. */
+    public int packedBytes() {
+        return BASE_PACKED_BYTES + entries.size() * PACKED_BYTES_PER_ENTRY;
     }
 
     public boolean isEmpty() {

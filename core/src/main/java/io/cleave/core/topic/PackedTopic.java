@@ -13,8 +13,8 @@ public final class PackedTopic {
     /** A topic that counts for more stays an object, since copying it for each append would cost more than the object does. */
     public static final int MAX_BYTES = 880;
 
-    /** Beside the sixteen {@link ItemFlags}: something follows the stored body. */
-    public static final int HAS_UNSTORED = 1 << 16;
+    /** Beside the sixteen {@link ItemFlags}: a {@link ProducerWatch} follows. */
+    private static final int HAS_WATCH = 1 << 16;
 
     /** Its slot in a page, and the numbers in its body. */
     static final int BASE_BYTES = 72;
@@ -27,22 +27,28 @@ public final class PackedTopic {
     public static int write(Topic topic, ByteWriter out) {
         int flags = topic.flags(LEVEL);
         topic.writeBody(out.string(topic.name()), flags, LEVEL);
+        if (topic.changes != null) {
+            topic.changes.writeUnstored(out);
+        }
         if (topic.watch == null) {
             return flags;
         }
         topic.watch.writeTo(out);
-        return flags | HAS_UNSTORED;
+        return flags | HAS_WATCH;
     }
 
     public static Topic read(long hash, int flags, ByteReader in) {
         Topic topic = TopicCodec.readTrusted(hash, in.string(), flags, in);
-        topic.watch = (flags & HAS_UNSTORED) == 0 ? null : ProducerWatch.read(in);
+        if (topic.changes != null) {
+            topic.changes.readUnstored(in);
+        }
+        topic.watch = (flags & HAS_WATCH) == 0 ? null : ProducerWatch.read(in);
         return topic;
     }
 
-    /** Whether the bytes of a topic with these flags are just what that level stores. */
+    /** Whether the bytes of a topic with these flags are just what that level stores. A record of changes must be advanced first. */
     public static boolean isStoredAs(int flags, int formatLevel) {
-        return (flags & HAS_UNSTORED) == 0
+        return (flags & (HAS_WATCH | ItemFlags.HAS_CHANGES)) == 0
                 && formatLevel >= ((flags & ItemFlags.HAS_CROWD) == 0 ? FormatLevel.SIXTH : TopicCodec.CROWD_LEVEL);
     }
 

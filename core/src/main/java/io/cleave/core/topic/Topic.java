@@ -188,7 +188,7 @@ public final class Topic implements RingItem {
         return !isPinned
                 && !deleted
                 && rare == RareParts.NONE
-                && changes == null
+                && (changes == null || changes.isBrief())
                 && family == null
                 && !needsUpkeep()
                 && !isChanging();
@@ -221,6 +221,7 @@ public final class Topic implements RingItem {
         return PackedTopic.BASE_BYTES
                 + name.length()
                 + Math.max(IndexEdge.SMALL_BYTES, index.packedBytes())
+                + (changes == null ? 0 : changes.packedBytes())
                 + producers.heapBytes(/* isPacked= */ true);
     }
 

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.log.RecordPosition;
+import io.cleave.core.ordering.Change;
+import io.cleave.core.ordering.ChangeRecord;
+import io.cleave.core.ordering.Tenure;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.FormatLevel;
@@ -144,6 +147,21 @@ class PackedTopicsTest {
         }
 
         assertThat(answers).containsExactly(Appended.UNPROVABLE_RETRY, Appended.UNPROVABLE_RETRY, null);
+    }
+
+    @Test
+    void aPackedTopicsRecordOfChangesKeepsItsDates() {
+        Topic topic = put("t");
+        long hash = topic.hash();
+        ChangeRecord record = new ChangeRecord();
+        record.advance(Tenure.NEVER, 1000);
+        record.add(record.entryFor(Change.Kind.ENDED), ChangeRecord.USUAL_ENTRIES);
+        topic.keepChanges(record);
+
+        map.packIdle();
+
+        assertThat(objects(map)).isZero();
+        assertThat(topicAt(hash).changes()).usingRecursiveComparison().isEqualTo(record);
     }
 
     @Test

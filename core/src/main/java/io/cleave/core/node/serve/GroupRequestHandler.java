@@ -30,6 +30,8 @@ import java.util.function.IntConsumer;
 public final class GroupRequestHandler {
     private static final int GROUPS_PER_STEP = 256;
 
+    public final OffsetPruner pruner;
+
     private final OwnerState state;
     private final NodeEnvironment environment;
     private final TopicMemory memory;
@@ -57,6 +59,7 @@ public final class GroupRequestHandler {
         this.environment = environment;
         this.memory = memory;
         this.growth = growth;
+        pruner = new OffsetPruner(state, environment, this::dropVoid);
         forCommits = new ReserveShare(state.log, environment.logs());
         runtime = new ItemRuntime<>(Group.class, new Rules(), state, environment.clock(), waiting, cutEntry);
         sweep = new ItemSweep<>(
@@ -125,6 +128,13 @@ public final class GroupRequestHandler {
         run(coordinator, () -> coordinator.endTransaction(end.producer(), end.commits()), (bytes, changesGroup) -> {});
     }
 
+    private void dropVoid(long hash, List<GroupChange.PutOffset> offsets) {
+        GroupCoordinator coordinator = runtime.machineOf(hash);
+        if (coordinator != null) {
+            run(coordinator, () -> coordinator.dropVoid(offsets), (bytes, changesGroup) -> {});
+        }
+    }
+
     /** Runs the groups' timers, a share at a time, and returns when to be called again. */
     public long step() {
         long now = environment.clock().nanos();
@@ -132,7 +142,8 @@ public final class GroupRequestHandler {
             sweep.beginRound();
         }
         sweep.step(GROUPS_PER_STEP, runtime::tickIfIdle);
-        return sweep.hasWork() ? now : runtime.dueAtNanos(now);
+        long pruneAt = pruner.step(now);
+        return sweep.hasWork() ? now : Math.min(runtime.dueAtNanos(now), pruneAt);
     }
 
     /** After the log was abandoned, so nothing may wait for it any more. */
@@ -252,6 +263,7 @@ public final class GroupRequestHandler {
         if (coordinator.exists() && group.heapBytes() != heapBefore) {
             growth.took(sweep.memory().tenantOf(group.name()), group.heapBytes() - heapBefore);
         }
+        pruner.lookAt(group);
         runtime.settle(coordinator);
     }
 
