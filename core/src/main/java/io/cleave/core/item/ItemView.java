@@ -27,7 +27,7 @@ public final class ItemView {
         return map.itemAt(page, slot);
     }
 
-    /** Null if it is packed, and so is a topic without settings of its own, upkeep, a family's parts or transactions. */
+    /** Null if it is packed, and so is a topic without settings of its own, upkeep or transactions. */
     public @Nullable RingItem unlessPacked() {
         return page.object(slot);
     }

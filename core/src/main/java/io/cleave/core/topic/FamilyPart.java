@@ -10,6 +10,11 @@ sealed interface FamilyPart permits CarrierCursor, CarrierMarks, FedOffset {
         return 0;
     }
 
+    /** Whether a delivery has the topic beyond this turn, so that it mustn't be packed. */
+    default boolean isInUse() {
+        return false;
+    }
+
     /** The topic's records from this offset on are still to be read for a delivery. */
     default long deliveredTo() {
         return Long.MAX_VALUE;

@@ -18,6 +18,10 @@ public final class FedOffset implements FamilyPart {
     private long owedFrom;
     private long fedTo;
 
+    // Neither is stored.
+    private boolean isBeingCopied;
+    private boolean awaitsStart;
+
     /** Null unless the topic has been enrolled in the feed of that life. */
     public static @Nullable FedOffset of(Topic topic, long feedLife) {
         return topic.family instanceof FedOffset fed && fed.feedLife == feedLife ? fed : null;
@@ -78,10 +82,26 @@ public final class FedOffset implements FamilyPart {
 
     /** The topic must be put again. */
     public void moveTo(long offset, Topic topic, OwnLog log) {
+        isBeingCopied &= offset == fedTo;
         fedTo = offset;
         topic.keepWith(topic.archive);
         writeTo(log.begin(RecordKind.FED).int64(topic.hash()));
         log.end();
+    }
+
+    /** Keeps the topic an object until this offset moves, which outdates any copy that began here. */
+    public void beginCopy() {
+        isBeingCopied = true;
+    }
+
+    /** The same while its start is being found. The topic must be put again afterwards. */
+    public void setAwaitsStart(boolean awaits) {
+        awaitsStart = awaits;
+    }
+
+    @Override
+    public boolean isInUse() {
+        return isBeingCopied || awaitsStart;
     }
 
     public long fedTo() {

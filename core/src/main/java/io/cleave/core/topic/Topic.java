@@ -170,7 +170,7 @@ public final class Topic implements RingItem {
     /** For its map, whenever it has changed. Background work keeps topics with these parts, and may outlast the part. */
     public void pinIfLookedAfter() {
         Invariant.check(!isStale, STALE);
-        isPinned |= archive != null || ages != null || family != null || hasOwnSettings();
+        isPinned |= archive != null || ages != null || family instanceof CarrierCursor || hasOwnSettings();
     }
 
     /** Whether it is plain, so that it may be held as a {@link PackedTopic}. */
@@ -189,7 +189,7 @@ public final class Topic implements RingItem {
                 && !deleted
                 && rare == RareParts.NONE
                 && (changes == null || changes.isBrief())
-                && family == null
+                && (family == null || !family.isInUse())
                 && !needsUpkeep()
                 && !isChanging();
     }
@@ -222,6 +222,7 @@ public final class Topic implements RingItem {
                 + name.length()
                 + Math.max(IndexEdge.SMALL_BYTES, index.packedBytes())
                 + (changes == null ? 0 : changes.packedBytes())
+                + (family == null ? 0 : family.heapBytes())
                 + producers.heapBytes(/* isPacked= */ true);
     }
 

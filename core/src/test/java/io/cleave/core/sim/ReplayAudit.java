@@ -28,6 +28,8 @@ final class ReplayAudit {
         "rare.counters",
         "changes",
         "watch",
+        "family.isBeingCopied",
+        "family.awaitsStart",
         "isPinned",
         "producers"
     };

@@ -3,6 +3,7 @@ package io.cleave.core.node.feed;
 import io.cleave.core.Bugs;
 import io.cleave.core.Futures;
 import io.cleave.core.archive.Archive;
+import io.cleave.core.item.ItemMap;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.ServedSweep;
 import io.cleave.core.node.state.UnfedMembers;
@@ -80,11 +81,14 @@ final class Enrolment {
         Topic topic = newcomer.topic;
         unfed.newcomers.remove(topic);
         FedOffset fed = FedOffset.ofAnyFeed(topic);
+        ItemMap topics = site.state().topics;
+        if (fed == null || site.state().served(topic.hash()) != topic) {
+            return;
+        }
+        fed.setAwaitsStart(false);
+        topics.put(topic, topics.stampOf(topic.hash()));
         // A rewrite may have saved what seems to have expired.
-        if (fed != null
-                && fed.fedTo() < Math.min(start, fed.owedFrom())
-                && site.state().served(topic.hash()) == topic
-                && Objects.equals(topic.archive(), newcomer.archive)) {
+        if (fed.fedTo() < Math.min(start, fed.owedFrom()) && Objects.equals(topic.archive(), newcomer.archive)) {
             fed.moveTo(Math.min(start, fed.owedFrom()), topic, site.state().log);
             site.store().restamp(topic);
         }

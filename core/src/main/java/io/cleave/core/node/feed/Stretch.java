@@ -62,6 +62,9 @@ final class Stretch {
         readFrom = from;
         readTo = from;
         to = from;
+        if (from < logged.stable()) {
+            fed.beginCopy();
+        }
     }
 
     /** Also while all that is unfed lies behind an open transaction. */

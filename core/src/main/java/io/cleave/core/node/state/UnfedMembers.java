@@ -164,6 +164,7 @@ public final class UnfedMembers {
         if (fed == null) {
             fed = FedOffset.enrol(topic, feed.life, state.log);
             if (topic.mayHaveRecords()) {
+                fed.setAwaitsStart(true);
                 newcomers.add(topic);
             }
             state.topics.put(topic, state.log.stamp());
