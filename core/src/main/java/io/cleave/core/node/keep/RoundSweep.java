@@ -8,12 +8,10 @@ import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.HashRanges;
-import io.cleave.core.ring.RingItem;
 import io.cleave.core.table.LogCut;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.KeptView;
 import io.cleave.core.topic.Topic;
-import io.cleave.core.topic.settings.TopicSettings;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -166,13 +164,11 @@ final class RoundSweep {
         LocalPartition local = unscanned.keySet().iterator().next();
         HashRange left = Objects.requireNonNull(unscanned.get(local));
         int[] visited = {0};
-        boolean keepsAll = keeping.mustKeep(TopicSettings.NONE);
-        long through = state.topics.skim(left, view -> {
-            RingItem item = keepsAll ? view.item() : view.unlessPacked();
-            if (rewrites.isRunning(view.hash()) || (item instanceof Topic topic && mayNeedEntries(topic))) {
+        long through = state.topics.scan(left, 0, (item, stamp) -> {
+            if (rewrites.isRunning(item.hash()) || (item instanceof Topic topic && mayNeedEntries(topic))) {
                 hasMetKeptRecords |= !(item instanceof Topic kept) || keeping.mayBeKeptForReaders(kept);
-                open.add(view.hash());
-                toCheck.add(view.hash());
+                open.add(item.hash());
+                toCheck.add(item.hash());
             }
             return ++visited[0] < topicsPerStep;
         });
