@@ -19,7 +19,7 @@ public final class PackedTopic {
     /** Its slot in a page, and the numbers in its body. */
     static final int BASE_BYTES = 72;
 
-    private static final int LEVEL = TopicCodec.CROWD_LEVEL;
+    private static final int LEVEL = FormatLevel.newest();
 
     private PackedTopic() {}
 
@@ -49,7 +49,7 @@ public final class PackedTopic {
     /** Whether the bytes of a topic with these flags are just what that level stores. A record of changes must be advanced first. */
     public static boolean isStoredAs(int flags, int formatLevel) {
         return (flags & (HAS_WATCH | ItemFlags.HAS_CHANGES)) == 0
-                && formatLevel >= ((flags & ItemFlags.HAS_CROWD) == 0 ? FormatLevel.SIXTH : TopicCodec.CROWD_LEVEL);
+                && formatLevel >= ((flags & ItemFlags.HAS_CROWD) == 0 ? FormatLevel.SIXTH : FormatLevel.SEVENTH);
     }
 
     /** Until this minute of the wall clock none of its producers is old enough to be watched, unless the clock is set back. */

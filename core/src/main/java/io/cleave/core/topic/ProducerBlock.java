@@ -1,5 +1,6 @@
 package io.cleave.core.topic;
 
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.MalformedException;
@@ -136,7 +137,7 @@ final class ProducerBlock {
                     .raw(scratch);
         } else {
             scratch.truncate(0);
-            state.writeWithoutId(scratch, TopicCodec.CROWD_LEVEL);
+            state.writeWithoutId(scratch, FormatLevel.SEVENTH);
             out.int8(distanceBytes - 1).unsigned(distance, distanceBytes).sized(scratch);
         }
     }

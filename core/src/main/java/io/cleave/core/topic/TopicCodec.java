@@ -46,9 +46,6 @@ public final class TopicCodec {
             | HAS_CURSOR
             | HAS_CROWD;
 
-    /** The first format level that stores a {@link ProducerCrowd} as it is held. */
-    static final int CROWD_LEVEL = FormatLevel.SIXTH + 1;
-
     /** From level 6 on, a bit in the time of the last forgotten write says that {@link PushedOut} follows. */
     private static final long HAS_TRACES = 1L << 55;
 
@@ -144,7 +141,7 @@ public final class TopicCodec {
                 | (CarrierMarks.in(topic) != null ? HAS_MARKS : 0)
                 | (topic.family instanceof FedOffset ? HAS_FED_OFFSET : 0)
                 | (topic.family instanceof CarrierCursor ? HAS_CURSOR : 0)
-                | (topic.producers instanceof ProducerCrowd && formatLevel >= CROWD_LEVEL ? HAS_CROWD : 0)
+                | (topic.producers instanceof ProducerCrowd && formatLevel >= FormatLevel.SEVENTH ? HAS_CROWD : 0)
                 | (topic.hasForgotten() ? HAS_FORGOTTEN : 0);
     }
 

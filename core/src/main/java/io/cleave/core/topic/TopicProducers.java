@@ -1,5 +1,6 @@
 package io.cleave.core.topic;
 
+import io.cleave.core.table.FormatLevel;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -89,7 +90,7 @@ final class TopicProducers {
         if (known != null) {
             return crowd.bytes() >= (known.growsWith(append, topic.end) ? MAX_BYTES_FOR_GROWTH : MAX_BYTES);
         }
-        return crowd.size() >= (formatLevel >= TopicCodec.CROWD_LEVEL ? MAX_IN_BLOCKS : MAX_STORED_ONE_BY_ONE)
+        return crowd.size() >= (formatLevel >= FormatLevel.SEVENTH ? MAX_IN_BLOCKS : MAX_STORED_ONE_BY_ONE)
                 || crowd.bytes() >= MAX_BYTES_FOR_NEWCOMERS;
     }
 

@@ -215,6 +215,11 @@ class LimitsSimulationTest {
             assertThat(s.appendAll(s.ownerOf(TOPIC), batches))
                     .extracting(Appended::outcome)
                     .containsOnly(Outcome.OK);
+            if (s.table().formatLevel() >= FormatLevel.SEVENTH) {
+                assertThat(ProducerMemoryTest.startFleets(s, TOPIC, 0, 16_000))
+                        .startsWith(Outcome.OK)
+                        .endsWith(Outcome.TOO_MANY_PRODUCERS);
+            }
             assertThat(s.appendAll(
                             s.ownerOf(TOPIC),
                             List.of(

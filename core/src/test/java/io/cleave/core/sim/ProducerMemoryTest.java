@@ -166,9 +166,9 @@ class ProducerMemoryTest {
             assertThat(append(s, stockBatch(idle, 0, 0, then)).outcome()).isEqualTo(Outcome.OK);
             long renumbering = ProducerIds.issuedAt(then, 1L << 62);
             assertThat(append(s, stockBatch(renumbering, 0, 0, then)).outcome()).isEqualTo(Outcome.OK);
-            assertThat(start(s, "t", 0, 10_000)).endsWith(Outcome.TOO_MANY_PRODUCERS);
+            assertThat(start(s, "t", 0, TopicLimitTest.MOST_PRODUCERS)).endsWith(Outcome.TOO_MANY_PRODUCERS);
             s.world.runFor(Append.SURELY_REMEMBERED.plus(Duration.ofMinutes(2)).toNanos());
-            start(s, "t", 10_000, 1);
+            start(s, "t", TopicLimitTest.MOST_PRODUCERS, 1);
             loseOwnerOf(s, "t");
             long now = s.ownerOf("t").wallMillis();
 

@@ -44,6 +44,8 @@ class TopicLimitTest {
             ClusterShape.plain().limits().withMemory(new TopicMemory(200_000)),
             ClusterShape.plain().patience());
 
+    static final int MOST_PRODUCERS = 1 << 17;
+
     private static final Pattern REPLAY = Pattern.compile(".* the log of (\\S+): .* keeping (\\d+) topics");
 
     @Test
@@ -198,11 +200,11 @@ class TopicLimitTest {
                 .isLessThan(Duration.ofSeconds(60));
         Scenario.idle(ClusterShape.plain(), s -> {
             NodeHost node = s.ownerOf("shared");
-            List<Append> crowd = IntStream.range(0, 10_000)
+            List<Append> crowd = IntStream.range(0, MOST_PRODUCERS)
                     .mapToObj(producer -> new Batch(0, "shared", producer, 0, 1, 0).attempt(0))
                     .toList();
             s.<List<Appended>>awaitAnswer(answer -> node.call(broker -> broker.append(Broker.NO_RING, crowd, answer)));
-            List<Append> flood = Collections.nCopies(100_000, new Batch(0, "shared", 10_000, 0, 1, 0).attempt(0));
+            List<Append> flood = Collections.nCopies(100_000, new Batch(0, "shared", MOST_PRODUCERS, 0, 1, 0).attempt(0));
 
             for (int request = 0; request < 50; request++) {
                 List<Appended> answers =

@@ -16,7 +16,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class ProducerCrowdTest {
-    private static final int LEVEL = TopicCodec.CROWD_LEVEL;
+    private static final int LEVEL = FormatLevel.SEVENTH;
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<byte[]> entries = new ArrayList<>();

@@ -81,6 +81,9 @@ class LogEntryFuzzTest extends FuzzTarget {
         for (int i = 0; i < batches; i++) {
             topic.store(new Append("t", topic.hash(), 5, 0, i, 1, i, ByteBuffer.allocate(1)), log, 0);
         }
+        for (int producer = 6; producer < batches / 2 + 3; producer++) {
+            topic.store(new Append("t", topic.hash(), producer, 0, 0, 1, 0, ByteBuffer.allocate(1)), log, 0);
+        }
         ItemCodec.write(topic, 2, FormatLevel.newest(), log.begin(RecordKind.TOPICS));
         log.end();
         log.flushEntry();

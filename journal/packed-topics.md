@@ -1,0 +1,1 @@
+# Plain topics as bytes, and crowds of producers in blocks
