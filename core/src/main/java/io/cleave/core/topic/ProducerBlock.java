@@ -1,9 +1,9 @@
 package io.cleave.core.topic;
 
-import io.cleave.core.table.FormatLevel;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.MalformedException;
+import io.cleave.core.table.FormatLevel;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -204,7 +204,8 @@ class TopicLimitTest {
                     .mapToObj(producer -> new Batch(0, "shared", producer, 0, 1, 0).attempt(0))
                     .toList();
             s.<List<Appended>>awaitAnswer(answer -> node.call(broker -> broker.append(Broker.NO_RING, crowd, answer)));
-            List<Append> flood = Collections.nCopies(100_000, new Batch(0, "shared", MOST_PRODUCERS, 0, 1, 0).attempt(0));
+            List<Append> flood =
+                    Collections.nCopies(100_000, new Batch(0, "shared", MOST_PRODUCERS, 0, 1, 0).attempt(0));
 
             for (int request = 0; request < 50; request++) {
                 List<Appended> answers =

@@ -1,8 +1,8 @@
 package io.cleave.core.topic;
 
-import io.cleave.core.Examples;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.Examples;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.item.ItemCodec;
@@ -43,7 +43,8 @@ class CrowdExamplesTest {
         written.check();
 
         for (Path file : Examples.everyVersionOf(FILE)) {
-            assertHasAllProducers(Objects.requireNonNull(Examples.readBytes(file).get("topic")));
+            assertHasAllProducers(
+                    Objects.requireNonNull(Examples.readBytes(file).get("topic")));
         }
     }
 
