@@ -5,6 +5,7 @@ import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.ring.TopicNames;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -27,6 +28,7 @@ final class PushedOut {
     /** A trace has the low bits of the next sequence number, and above them a hash of the producer and its epoch. */
     private static final long SEQUENCE_MASK = (1 << 24) - 1;
 
+    private static final int MAX_COHORT = 10_000;
     private static final int HEAP_BYTES_PER_COHORT = 64;
 
     /** Those that were forgotten together. Their traces are sorted. */
@@ -69,7 +71,16 @@ final class PushedOut {
         }
     }
 
+    /** In the order of their last writes, so that the oldest traces go first if there isn't room for all. */
     void add(List<ProducerState> forgotten) {
+        List<ProducerState> sorted = new ArrayList<>(forgotten);
+        sorted.sort(Comparator.comparingLong(ProducerState::lastWriteSeconds));
+        for (int from = 0; from < sorted.size(); from += MAX_COHORT) {
+            addCohort(sorted.subList(from, Math.min(sorted.size(), from + MAX_COHORT)));
+        }
+    }
+
+    private void addCohort(List<ProducerState> forgotten) {
         add(new Cohort(
                 forgotten.stream()
                         .mapToLong(ProducerState::lastWriteSeconds)

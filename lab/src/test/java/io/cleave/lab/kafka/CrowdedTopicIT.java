@@ -3,6 +3,7 @@ package io.cleave.lab.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.TopicMemory;
 import io.cleave.lab.Needs;
@@ -75,7 +76,8 @@ class CrowdedTopicIT {
 
     @Test
     void aForgottenProducersNextRecordsGetInThoughTheyAreOld() throws Exception {
-        node.raiseFormatLevel();
+        // At later levels a full topic has more producers than it keeps traces of.
+        node.raiseFormatLevel(FormatLevel.SIXTH);
         try (var forgotten = producer();
                 var newcomer = producer()) {
             forgotten.send(new ProducerRecord<>(TOPIC, "before")).get();

@@ -13,7 +13,6 @@ import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TopicId;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
-import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Leader;
 import io.cleave.core.table.Member;
@@ -103,8 +102,8 @@ final class HurriedNode implements Clock, ConnectionHandler, AutoCloseable {
     }
 
     /** It starts at the first. */
-    void raiseFormatLevel() {
-        List<Change> raising = List.of(new Change.RaiseFormatLevel(FormatLevel.newest()));
+    void raiseFormatLevel(int level) {
+        List<Change> raising = List.of(new Change.RaiseFormatLevel(level));
         thread.execute(() -> node.tableChanged(founded.apply(new Commit(3, 3, 1, 2, 0, "", "", raising))));
     }
 
