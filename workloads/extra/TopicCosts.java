@@ -2,11 +2,14 @@ import io.cleave.core.Clock;
 import io.cleave.core.log.Logs;
 import io.cleave.core.metrics.NodeLatencies;
 import io.cleave.core.node.Owner;
+import io.cleave.core.node.recovery.Replay;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.NodeSettings;
+import io.cleave.core.node.warmup.MemoryLogs;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.ring.HashRanges;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.table.Change;
@@ -17,12 +20,9 @@ import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.Append;
-import io.cleave.core.topic.TopicStateResult;
-import io.cleave.core.node.recovery.Replay;
-import io.cleave.core.node.warmup.MemoryLogs;
-import io.cleave.core.ring.HashRanges;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.ProducerIds;
+import io.cleave.core.topic.TopicStateResult;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
@@ -78,15 +78,33 @@ class TopicCosts implements Clock, Broker.Watcher, Logs.Writer {
         Incarnation self = new Incarnation(0, 1);
         owner = new Owner(
                 self,
-                new NodeEnvironment((to, message) -> {}, logs, this, random, pending::add, pending::add, this, line -> {}),
+                new NodeEnvironment(
+                        (to, message) -> {}, logs, this, random, pending::add, pending::add, this, line -> {}),
                 NodeSettings.of(Duration.ZERO, Duration.ofHours(1)),
                 new NodeLatencies());
         Address address = new Address("nowhere", 1);
         Member member = new Member(new NodeInfo(0, "", address, address, address), 0, self, true, false);
-        Table table = Table.UNSEEDED.apply(new Commit(1, 1, 0, 0, 0, "", "", List.of(
-                new Change.Seed("costs", 1), new Change.RaiseFormatLevel(FormatLevel.newest()), new Change.PutMember(member))));
+        Table table = Table.UNSEEDED.apply(new Commit(
+                1,
+                1,
+                0,
+                0,
+                0,
+                "",
+                "",
+                List.of(
+                        new Change.Seed("costs", 1),
+                        new Change.RaiseFormatLevel(FormatLevel.newest()),
+                        new Change.PutMember(member))));
         owner.tableChanged(table.apply(new Commit(
-                2, 2, 0, 0, 0, "", "", List.of(new Change.PutPartition(table.partitionOf(0).passedTo(self, 2))))));
+                2,
+                2,
+                0,
+                0,
+                0,
+                "",
+                "",
+                List.of(new Change.PutPartition(table.partitionOf(0).passedTo(self, 2))))));
         for (int i = 0; i < 100; i++) {
             endTurn();
         }
@@ -102,7 +120,8 @@ class TopicCosts implements Clock, Broker.Watcher, Logs.Writer {
             costs.send(pair % topics, pair / topics);
         }
         costs.endTurn();
-        System.out.printf("first_bytes_per_topic=%d pairs_refused=%d%n", (heapAfterCollection() - empty) / topics, costs.refused);
+        System.out.printf(
+                "first_bytes_per_topic=%d pairs_refused=%d%n", (heapAfterCollection() - empty) / topics, costs.refused);
         if (appends == 0) {
             return;
         }
@@ -119,7 +138,8 @@ class TopicCosts implements Clock, Broker.Watcher, Logs.Writer {
         long bytes = heapAfterCollection() - empty;
         long collecting = processNanos();
         System.gc();
-        System.out.printf("bytes_per_topic=%d collection_ms=%d%n", bytes / topics, (processNanos() - collecting) / 1_000_000);
+        System.out.printf(
+                "bytes_per_topic=%d collection_ms=%d%n", bytes / topics, (processNanos() - collecting) / 1_000_000);
         costs.replay = new Replay(0, HashRanges.ALL);
         costs.sendAtRandom(topics, appends);
         System.out.printf("replay_ns=%d%n", costs.replayNanos / appends);
@@ -144,7 +164,11 @@ class TopicCosts implements Clock, Broker.Watcher, Logs.Writer {
 
     private void endTurn() {
         nanos += 4000L * APPENDS_PER_TURN;
-        owner.handler.append(2, nanos, List.copyOf(turn), results -> results.forEach(each -> refused += each.outcome() == Outcome.OK ? 0 : 1));
+        owner.handler.append(
+                2,
+                nanos,
+                List.copyOf(turn),
+                results -> results.forEach(each -> refused += each.outcome() == Outcome.OK ? 0 : 1));
         turn.clear();
         owner.step();
         while (!pending.isEmpty()) {
@@ -163,10 +187,15 @@ class TopicCosts implements Clock, Broker.Watcher, Logs.Writer {
     /** Of the objects that are alive, whatever the collector has left between them. */
     private static long heapAfterCollection() {
         try {
-            String histogram = (String) ManagementFactory.getPlatformMBeanServer().invoke(
-                    new javax.management.ObjectName("com.sun.management:type=DiagnosticCommand"),
-                    "gcClassHistogram", new Object[] {null}, new String[] {String[].class.getName()});
-            return Long.parseLong(histogram.substring(histogram.stripTrailing().lastIndexOf(' ')).strip());
+            String histogram = (String) ManagementFactory.getPlatformMBeanServer()
+                    .invoke(
+                            new javax.management.ObjectName("com.sun.management:type=DiagnosticCommand"),
+                            "gcClassHistogram",
+                            new Object[] {null},
+                            new String[] {String[].class.getName()});
+            return Long.parseLong(histogram
+                    .substring(histogram.stripTrailing().lastIndexOf(' '))
+                    .strip());
         } catch (javax.management.JMException e) {
             throw new IllegalStateException(e);
         }

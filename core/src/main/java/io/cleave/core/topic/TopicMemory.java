@@ -16,9 +16,12 @@ public record TopicMemory(long capacityBytes) {
     /** A group's usual one takes 1.5 KB. Larger ones count as several. */
     private static final int BYTES_OF_A_TOMBSTONE = 2 << 10;
 
+    /** What an empty node and its collector need, which is over half of a heap below 96 MiB. */
+    private static final long LEAST_FOR_THE_REST = 48 << 20;
+
     /** The rest of the heap is for requests, fetch sessions, entries that are being replayed, and the collector. */
     public static TopicMemory ofHeap(long heapBytes) {
-        return new TopicMemory(heapBytes / 2);
+        return new TopicMemory(Math.max(heapBytes / 8, Math.min(heapBytes / 2, heapBytes - LEAST_FOR_THE_REST)));
     }
 
     public static TopicMemory withLimit(long limitBytes) {
