@@ -10,14 +10,8 @@ import io.cleave.core.table.FormatLevel;
  * level stores them. What is never stored follows, if it has any.
  */
 public final class PackedTopic {
-    /** A topic that counts for more stays an object, since copying it for each append would cost more than the object does. */
-    public static final int MAX_BYTES = 880;
-
     /** Beside the sixteen {@link ItemFlags}: a {@link ProducerWatch} follows. */
     private static final int HAS_WATCH = 1 << 16;
-
-    /** Its slot in a page, and the numbers in its body. */
-    static final int BASE_BYTES = 72;
 
     private static final int LEVEL = FormatLevel.newest();
 

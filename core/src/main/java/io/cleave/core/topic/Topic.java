@@ -27,12 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Topic implements RingItem {
 
-    /** Its objects' headers and fields and its slot in a page, with the 8-byte references that ZGC uses. */
-    private static final int BASE_HEAP_BYTES = 368;
-
-    /** Tombstones are limited by their number, and a deletion must free memory, so neither their objects nor this much of their record count. */
-    private static final int TOMBSTONES_FREE_HEAP_BYTES = 640;
-
     private static final String STALE = "a topic was kept beyond its turn without being pinned";
 
     private final String name;
@@ -175,7 +169,7 @@ public final class Topic implements RingItem {
 
     /** Whether it is plain, so that it may be held as a {@link PackedTopic}. */
     public boolean isPackable() {
-        return isPlain() && packedHeapBytes() <= PackedTopic.MAX_BYTES;
+        return !isPinned && TopicFootprint.mayBePacked(this);
     }
 
     /** For its map. */
@@ -183,47 +177,9 @@ public final class Topic implements RingItem {
         isStale = true;
     }
 
-    @SuppressWarnings("ReferenceEquality") // There is only one without parts.
-    private boolean isPlain() {
-        return !isPinned
-                && !deleted
-                && rare == RareParts.NONE
-                && (changes == null || changes.isBrief())
-                && (family == null || !family.isInUse())
-                && !needsUpkeep()
-                && !isChanging();
-    }
-
-    /**
-     * An estimate, which for a plain topic is that of its bytes. An empty topic counts as much as one with a producer and a few
-     * batches, since it will have them.
-     */
     @Override
     public int heapBytes() {
-        if (isPackable()) {
-            return packedHeapBytes();
-        }
-        int record = changes == null ? 0 : changes.heapBytes();
-        if (deleted) {
-            return PackedTopic.BASE_BYTES + name.length() + Math.max(0, record - TOMBSTONES_FREE_HEAP_BYTES);
-        }
-        int contents = Math.max(IndexEdge.SMALL_BYTES, index.heapBytes())
-                + producers.heapBytes(/* isPacked= */ false)
-                + settings.heapBytes()
-                + (family == null ? 0 : family.heapBytes())
-                + (ages == null ? 0 : ages.heapBytes())
-                + (archive == null ? 0 : archive.heapBytes())
-                + rare.heapBytes();
-        return BASE_HEAP_BYTES + name.length() + contents + record;
-    }
-
-    private int packedHeapBytes() {
-        return PackedTopic.BASE_BYTES
-                + name.length()
-                + Math.max(IndexEdge.SMALL_BYTES, index.packedBytes())
-                + (changes == null ? 0 : changes.packedBytes())
-                + (family == null ? 0 : family.heapBytes())
-                + producers.heapBytes(/* isPacked= */ true);
+        return TopicFootprint.heapBytes(this);
     }
 
     /** The part of {@link #heapBytes} that is for more producers than a few. */
