@@ -39,6 +39,8 @@ public final class ItemMap {
         long of(ItemPage page, int fromSlot, int toSlot);
     }
 
+    private static final int BACKLOG_PACKED_AT_ONCE = 256;
+
     private final ItemPages pages = new ItemPages();
 
     private long heapBytes;
@@ -61,6 +63,7 @@ public final class ItemMap {
     private long[] unpacked = {};
 
     private int unpackedCount;
+    private int leftUnpacked;
     private final ByteWriter scratch = new ByteWriter(0);
 
     /** Null also if the hash holds another kind of item. */
@@ -122,13 +125,26 @@ public final class ItemMap {
 
     /** Packs the plain topics that are objects. Nobody may be using one, unless it is {@linkplain Topic#pin pinned}. */
     public void packIdle() {
-        for (int i = 0; i < unpackedCount; i++) {
+        packLatest(unpackedCount);
+    }
+
+    /** The same, unless all items count for fewer bytes. Those that it has left so far are then packed a few at a time. */
+    public void packIdleAbove(long bytes) {
+        // Names that come and go lengthen the list too.
+        if (heapBytes >= bytes || unpackedCount > bytes / Long.SIZE) {
+            packLatest(Math.min(unpackedCount, Math.max(0, unpackedCount - leftUnpacked) + BACKLOG_PACKED_AT_ONCE));
+        }
+        leftUnpacked = unpackedCount;
+    }
+
+    private void packLatest(int count) {
+        for (int i = unpackedCount - count; i < unpackedCount; i++) {
             ItemPage page = pages.seek(unpacked[i]);
             if (pages.slot >= 0) {
                 pack(page, pages.slot);
             }
         }
-        unpackedCount = 0;
+        unpackedCount -= count;
     }
 
     private void pack(ItemPage page, int slot) {
@@ -321,11 +337,21 @@ public final class ItemMap {
 
     /** Tombstones included. */
     public long count(HashRange range) {
-        long count = 0;
+        return sumOver(range, (page, fromSlot, toSlot) -> toSlot - fromSlot);
+    }
+
+    /** Of the range's item that has so many before it there, or the range's last hash if there is none. It touches no topic. */
+    public long hashAt(HashRange range, long place) {
+        long left = place;
         for (ItemPage page : pages.over(range)) {
-            count += page.firstAfter(range.last()) - page.firstAtOrAfter(range.first());
+            int first = page.firstAtOrAfter(range.first());
+            int count = page.firstAfter(range.last()) - first;
+            if (left < count) {
+                return page.hash(first + (int) left);
+            }
+            left -= count;
         }
-        return count;
+        return range.last();
     }
 
     public long tombstones() {

@@ -48,6 +48,11 @@ public record TopicMemory(long capacityBytes) {
         return limitBytes() - limitBytes() / 32;
     }
 
+    /** Topics that count for less in all stay objects, which is quicker while there are so few. They then take 2.5 times as much. */
+    public long unpackedBytes() {
+        return limitBytes() / 128;
+    }
+
     /** How many topics fit under the limit, if they are like the ones given. Without any, it assumes small ones. */
     public long topicLimit(long topics, long theirBytes) {
         double each = topics > 0 && theirBytes > 0

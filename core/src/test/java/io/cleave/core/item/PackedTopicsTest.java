@@ -165,6 +165,21 @@ class PackedTopicsTest {
     }
 
     @Test
+    void fewTopicsStayObjectsAndArePackedAFewAtATimeOnceThereAreMore() {
+        int turns = 0;
+        for (; objects(map) == turns; turns++) {
+            put("t" + turns);
+            map.packIdleAbove(500_000);
+        }
+        assertThat(map.heapBytes()).isBetween(500_000L, 501_000L);
+        assertThat(objects(map)).isGreaterThan(turns / 2);
+
+        IntStream.range(0, 10).forEach(turn -> map.packIdleAbove(500_000));
+
+        assertThat(objects(map)).isZero();
+    }
+
+    @Test
     void aListPassesOverWhatAnEarlierOneFoundUnlistedUntilThatOrThePrefixesChange() {
         IntStream.range(0, 2000).forEach(i -> put("device." + i));
         put("orders");

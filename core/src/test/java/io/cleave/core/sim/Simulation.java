@@ -6,6 +6,7 @@ import static io.cleave.core.sim.World.SECOND;
 import io.cleave.core.table.FormatLevel;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +25,13 @@ final class Simulation {
 
     /** @param foundedAt the format level. If it is an earlier one, the operator raises it at some point among the faults. */
     static Reach run(long seed, int foundedAt, @Nullable Consumer<String> trace) {
+        return run(seed, shape -> shape.foundedAt(foundedAt), trace);
+    }
+
+    static Reach run(long seed, UnaryOperator<ClusterShape> adapt, @Nullable Consumer<String> trace) {
         World world = new World(seed, trace);
-        ClusterShape shape = ClusterShape.draw(world).foundedAt(foundedAt);
+        ClusterShape shape = adapt.apply(ClusterShape.draw(world));
+        int foundedAt = shape.formatLevel();
         BackgroundFaults background = BackgroundFaults.draw(world);
         world.trace(() -> shape + " " + background);
         Cluster cluster = new Cluster(world, shape);

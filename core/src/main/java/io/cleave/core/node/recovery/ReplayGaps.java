@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,9 @@ final class ReplayGaps {
     private long firstEntry = Long.MAX_VALUE;
     private long lastEntry;
 
+    /** Where changes were lost that came before all of this log's. */
+    private @Nullable RecordPosition earlierLoss;
+
     void add(long entry, ItemMap held, Collection<ItemMap> stages) {
         if (entries == 0) {
             firstEntry = entry;
@@ -33,18 +37,34 @@ final class ReplayGaps {
         if (entries == 0 || entry != lastEntry + 1) {
             // The lost entries may have adopted them. If they didn't, no heir looks for those ranges here.
             stages.forEach(stage -> putNewer(held, stage));
-            List<RingItem> undecided = new ArrayList<>();
-            held.scan(HashRange.ALL, 0, (item, stamp) -> {
-                pin(item);
-                (item.openTransactions().isEmpty() ? outdated : undecided).add(item);
-                return true;
-            });
-            // Nobody can say any more whether their records count.
-            undecided.forEach(item -> held.remove(item.hash()));
+            markOutdated(held);
         }
         stagesBegunSince.clear();
         lastEntry = entry;
         entries++;
+    }
+
+    /** For items that the log continues, and that may lack changes which its writer knew of. */
+    void doubt(ItemMap continued, RecordPosition lostAt) {
+        earlierLoss = lostAt;
+        markOutdated(continued);
+    }
+
+    private void markOutdated(ItemMap held) {
+        List<RingItem> undecided = new ArrayList<>();
+        held.scan(HashRange.ALL, 0, (item, stamp) -> {
+            pin(item);
+            (item.openTransactions().isEmpty() ? outdated : undecided).add(item);
+            return true;
+        });
+        // Nobody can say any more whether their records count.
+        undecided.forEach(item -> held.remove(item.hash()));
+    }
+
+    /** Of the last loss, or null if none is known. */
+    @Nullable
+    RecordPosition lostAt(long logId) {
+        return entries > 0 ? new RecordPosition(logId, lastEntry, EntryHeader.BYTES) : earlierLoss;
     }
 
     static void putNewer(ItemMap into, ItemMap others) {
@@ -72,20 +92,25 @@ final class ReplayGaps {
         return firstEntry;
     }
 
+    /** The entry after the last that is lost, or 0. */
+    long end() {
+        return entries == 0 ? 0 : lastEntry + 1;
+    }
+
     boolean isEmpty() {
         return entries == 0;
     }
 
     /** See {@link LostAppends#skipTo}. */
     Topic skipTo(Topic topic, long offset, long logId) {
-        Topic skipped = LostAppends.skipTo(topic, offset, new RecordPosition(logId, lastEntry, EntryHeader.BYTES));
+        Topic skipped = LostAppends.skipTo(topic, offset, Objects.requireNonNull(lostAt(logId)));
         skipped.pin();
         outdated.add(skipped);
         return skipped;
     }
 
     boolean isOutdated(@Nullable RingItem item) {
-        return entries > 0 && outdated.contains(item);
+        return !outdated.isEmpty() && outdated.contains(item);
     }
 
     void stageBegins(long partition) {

@@ -15,6 +15,10 @@ import java.time.Duration;
  * @param relayAbove the appends a second, in small requests, above which writers are sent to relays; 0 is never
  * @param relayBytes how much it may hold as a relay, for owners that are behind. Its carriers may hold half as much for such owners
  * @param lastEpoch after which a transactional producer gets a new id. Only tests lower it
+ * @param continuesLogs whether it takes partitions from their owners' logs, and serves them before it has rewritten them. Waits
+ *     then depend neither on a partition's size nor on its old owner. It is off until independent testing has passed it and its
+ *     record's format is final; turn it on to test or time it. See journal/serve-before-rewriting.md
+ * @param packsAlways whether even a node with few topics packs them after each turn, so that simulations find stale references
  */
 public record NodeSettings(
         Duration linger,
@@ -25,10 +29,17 @@ public record NodeSettings(
         int relayAbove,
         int relayBytes,
         RewriteLimits rewrites,
-        int lastEpoch) {
+        int lastEpoch,
+        boolean continuesLogs,
+        boolean packsAlways) {
     private static final TopicMemory USUAL_MEMORY = TopicMemory.ofHeap(4L << 30);
 
     public NodeSettings(Duration linger, int checkpointBytes, Duration checkpointAge, int chunkTopics) {
+        this(linger, checkpointBytes, checkpointAge, chunkTopics, true);
+    }
+
+    private NodeSettings(
+            Duration linger, int checkpointBytes, Duration checkpointAge, int chunkTopics, boolean packsAlways) {
         this(
                 linger,
                 checkpointBytes,
@@ -38,11 +49,13 @@ public record NodeSettings(
                 0,
                 4 << 20,
                 RewriteLimits.of(USUAL_MEMORY),
-                ProducerEpoch.LAST_EPOCH);
+                ProducerEpoch.LAST_EPOCH,
+                false,
+                packsAlways);
     }
 
     public static NodeSettings of(Duration linger, Duration checkpointAge) {
-        return new NodeSettings(linger, 4 << 20, checkpointAge, 512);
+        return new NodeSettings(linger, 4 << 20, checkpointAge, 512, false);
     }
 
     public NodeSettings withMemory(TopicMemory other) {
@@ -55,7 +68,9 @@ public record NodeSettings(
                 relayAbove,
                 relayBytes,
                 RewriteLimits.of(other),
-                lastEpoch);
+                lastEpoch,
+                continuesLogs,
+                packsAlways);
     }
 
     public NodeSettings withRelayAbove(int requestsPerSecond) {
@@ -68,21 +83,68 @@ public record NodeSettings(
                 requestsPerSecond,
                 relayBytes,
                 rewrites,
-                lastEpoch);
+                lastEpoch,
+                continuesLogs,
+                packsAlways);
     }
 
     public NodeSettings withRelayBytes(int bytes) {
         return new NodeSettings(
-                linger, checkpointBytes, checkpointAge, chunkTopics, memory, relayAbove, bytes, rewrites, lastEpoch);
+                linger,
+                checkpointBytes,
+                checkpointAge,
+                chunkTopics,
+                memory,
+                relayAbove,
+                bytes,
+                rewrites,
+                lastEpoch,
+                continuesLogs,
+                packsAlways);
     }
 
     public NodeSettings withRewrites(RewriteLimits other) {
         return new NodeSettings(
-                linger, checkpointBytes, checkpointAge, chunkTopics, memory, relayAbove, relayBytes, other, lastEpoch);
+                linger,
+                checkpointBytes,
+                checkpointAge,
+                chunkTopics,
+                memory,
+                relayAbove,
+                relayBytes,
+                other,
+                lastEpoch,
+                continuesLogs,
+                packsAlways);
     }
 
     public NodeSettings withLastEpoch(int epoch) {
         return new NodeSettings(
-                linger, checkpointBytes, checkpointAge, chunkTopics, memory, relayAbove, relayBytes, rewrites, epoch);
+                linger,
+                checkpointBytes,
+                checkpointAge,
+                chunkTopics,
+                memory,
+                relayAbove,
+                relayBytes,
+                rewrites,
+                epoch,
+                continuesLogs,
+                packsAlways);
+    }
+
+    public NodeSettings continuingLogs(boolean on) {
+        return new NodeSettings(
+                linger,
+                checkpointBytes,
+                checkpointAge,
+                chunkTopics,
+                memory,
+                relayAbove,
+                relayBytes,
+                rewrites,
+                lastEpoch,
+                on,
+                packsAlways);
     }
 }
