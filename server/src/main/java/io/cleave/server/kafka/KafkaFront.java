@@ -4,13 +4,16 @@ import io.cleave.common.SystemClock;
 import io.cleave.core.group.GroupBroker;
 import io.cleave.core.log.Logs;
 import io.cleave.core.node.state.Broker;
+import io.cleave.core.passing.Passing;
 import io.cleave.core.protocol.Directory;
+import io.cleave.core.protocol.Passed;
 import io.cleave.core.protocol.Quotas;
 import io.cleave.core.protocol.TurnedAway;
 import io.cleave.core.relay.Relaying;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.TopicStateResult;
@@ -42,7 +45,9 @@ import io.cleave.server.kafka.memory.AppendGate;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.kafka.memory.WideRequests;
+import io.cleave.server.kafka.moves.Farewell;
 import io.cleave.server.kafka.moves.NewLeaders;
+import io.cleave.server.kafka.moves.StockLane;
 import io.cleave.server.kafka.order.Sender;
 import io.cleave.server.kafka.order.Senders;
 import io.cleave.server.kafka.order.TopicTurns;
@@ -76,6 +81,7 @@ import io.netty.util.concurrent.DefaultEventExecutorGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.EventExecutorGroup;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -128,6 +134,8 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     private final Optional<NodeAuthenticator> authenticator;
     private final HomeNodes homes;
     private final NewLeaders newLeaders;
+    private final Passing passing;
+    private final Farewell farewell;
     private final KafkaPort port;
 
     public KafkaFront(
@@ -205,6 +213,10 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         newLeaders = new NewLeaders(context.peers(), tables, homes::connectsTo);
         context.peers().on(Directory.class, newLeaders::receive);
         context.tables().onChange(newLeaders::tableChanged);
+        passing = new Passing(broker, context.peers(), tables, SystemClock.INSTANCE, new SecureRandom());
+        farewell = new Farewell(self.id(), tables, System::nanoTime);
+        context.peers().on(Passed.class, passing::receive);
+        context.tables().onChange(passing::tableChanged);
         port = new KafkaPort(
                 limits,
                 budgets,
@@ -232,6 +244,16 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         port.listen(listenOn);
         // Kafka's table of APIs loads some 500 classes, which the first appends to a restarted node would wait for.
         queryThreads.next().execute(Api::advertised);
+    }
+
+    /** Says which incarnation the node runs, or {@link Incarnation#NONE}. */
+    public void runsAs(Incarnation incarnation) {
+        passing.runsAs(incarnation);
+    }
+
+    /** For a node that has been told to stop. See {@link Farewell}. */
+    public boolean hasClientsToSendAway() {
+        return Passing.isOn(tables.get()) && farewell.isUnfinished();
     }
 
     public TurnedAway turnedAway() {
@@ -291,6 +313,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         private final Sender sender = senders.connected();
         private final TopicTurns turns = new TopicTurns();
         private final OwnerlessTopics ownerless = new OwnerlessTopics();
+        private final StockLane appends = new StockLane(passing, farewell);
         private boolean justFetched;
         private Optional<Runnable> forgetProducer = Optional.empty();
 
@@ -299,6 +322,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
             if (lane.equals(queryThread)) {
                 lane = queryThreads.laneOn(queryThread, request.access().principalName());
             }
+            appends.note(request);
             if (!greeting.admits(request)) {
                 return;
             }
@@ -317,7 +341,9 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                 if (forgetProducer.isEmpty() && request.client().mayOvertakeItsBatches()) {
                     forgetProducer = Optional.of(newLeaders.connected(request));
                 }
-            } else if (request.api() == Api.METADATA && request.client().mayOvertakeItsBatches()) {
+            } else if (request.api() == Api.METADATA
+                    && request.client().mayOvertakeItsBatches()
+                    && !request.client().needsOneBroker()) {
                 request.after(newLeaders.findFor(request), thread, work);
             } else if (request.api() == Api.METADATA || request.api() == Api.FIND_COORDINATOR) {
                 request.after(homes.findFor(request), thread, work);
@@ -333,7 +359,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         /** It has no default, so a request without a handler doesn't compile. */
         private Runnable handlerOf(KafkaRequest request) {
             return switch (request.api()) {
-                case PRODUCE -> () -> produce.handle(request);
+                case PRODUCE -> () -> produce.handle(request, appends);
                 case API_VERSIONS -> () -> greet(request);
                 case FETCH -> () -> fetcher.handle(request);
                 case LIST_OFFSETS -> () -> listOffsets.handle(request, thread);
@@ -381,6 +407,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         @Override
         public void end() {
             sender.end();
+            appends.end();
             forgetProducer.ifPresent(Runnable::run);
             thread.execute(fetcher::end);
         }

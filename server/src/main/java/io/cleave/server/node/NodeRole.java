@@ -21,6 +21,7 @@ import io.cleave.core.protocol.Relayed;
 import io.cleave.core.protocol.Transacted;
 import io.cleave.core.protocol.TurnedAway;
 import io.cleave.core.ring.Address;
+import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Retention;
 import io.cleave.core.topic.TopicMemory;
@@ -110,7 +111,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
                 new NoteSender(info.id(), process.peers(), SystemClock.INSTANCE));
         front = new KafkaFront(process, thread, thread, thread, thread, gate, logs.logs());
         NodeEnvironment environment = new NodeEnvironment(
-                process.peers(),
+                this::sendForNode,
                 logs.logs(),
                 SystemClock.INSTANCE,
                 new SplittableRandom(new SecureRandom().nextLong()),
@@ -262,6 +263,16 @@ public final class NodeRole implements Monitored, AutoCloseable {
         samples.add(Metric.LOSS_REPORTS, witness.reports());
     }
 
+    /** The node knows nothing of connections. */
+    private void sendForNode(Address to, Message message) {
+        process.peers()
+                .send(
+                        to,
+                        message instanceof Control.Leaving leaving
+                                ? new Control.Leaving(leaving.from(), front.hasClientsToSendAway())
+                                : message);
+    }
+
     private void deliver(Address from, Message message) {
         if (messageRoom.tryAcquire()) {
             thread.post(unused -> {
@@ -314,6 +325,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
     }
 
     private void afterTick() {
+        front.runsAs(node.incarnation().orElse(Incarnation.NONE));
         logs.checkHealth();
         monitor.afterTick();
         witnessQuestion.run();

@@ -7,6 +7,7 @@ import io.cleave.core.node.state.Broker;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.NodeSettings;
 import io.cleave.core.node.warmup.MemoryLogs;
+import io.cleave.core.passing.Passing;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.protocol.TopicOrder;
@@ -50,6 +51,8 @@ import io.cleave.server.kafka.group.GroupApis;
 import io.cleave.server.kafka.group.HeartbeatRelay;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
+import io.cleave.server.kafka.moves.Farewell;
+import io.cleave.server.kafka.moves.StockLane;
 import io.cleave.server.kafka.order.Sender;
 import io.cleave.server.kafka.order.Senders;
 import io.cleave.server.kafka.produce.ProduceApi;
@@ -70,6 +73,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -119,6 +123,8 @@ final class LoneNode implements ConnectionHandler, Clock {
     private final Caller caller;
     private final Fetcher fetcher;
     private final ProduceApi produce;
+    private final StockLane lane;
+    final Farewell farewell = new Farewell(1, () -> TABLE, this::nanos);
     private Consumer<KafkaRequest> groups = request -> request.hangUp("groups need a real node");
     private long skippedNanos;
 
@@ -161,6 +167,7 @@ final class LoneNode implements ConnectionHandler, Clock {
                 thread);
         produce = new ProduceApi(
                 0, node, node, new TopicAuthorizer(directory), () -> TABLE, ringUpdates, logs, token -> inflater);
+        lane = new StockLane(new Passing(node, this::loopBack, () -> TABLE, this, new Random(0)), farewell);
         controller = new Controller(0, node, directory, () -> TABLE, thread);
         caller = controller.newCaller();
         node.manage(List.of(TopicOrder.of(TopicAction.CREATE, PartitionRef.named("t"))), outcomes -> {});
@@ -280,12 +287,13 @@ final class LoneNode implements ConnectionHandler, Clock {
     @Override
     public void handle(KafkaRequest request) {
         started.add(request);
+        lane.note(request);
         sender.admit(request, thread);
         if (claim != null) {
             request.lateness().orderBy(claim);
         }
         switch (request.api()) {
-            case PRODUCE -> produce.handle(request);
+            case PRODUCE -> produce.handle(request, lane);
             case API_VERSIONS -> new ApiVersionsApi().answer(request, "lone", 0);
             case FETCH -> fetcher.handle(request);
             case LIST_OFFSETS -> new ListOffsetsApi(node, expiringLogs(), ringUpdates, this).handle(request, thread);
