@@ -167,6 +167,7 @@ final class ControlMapper {
                 .setFollowing(TableMapper.toProto(heartbeat.following()))
                 .setLogStalledMs(heartbeat.logStalledMs())
                 .setMachineBusyPercent(heartbeat.machineBusyPercent())
+                .setTimings(TimingsMapper.toProto(heartbeat.timings()))
                 .setTopicCapacityBytes(heartbeat.memory().capacityBytes())
                 .addAllLoads(map(heartbeat.loads(), LoadMapper::toProto))
                 .setHeaviest(LoadMapper.toProto(heartbeat.heaviest()))
@@ -191,7 +192,8 @@ final class ControlMapper {
                 new TopicMemory(proto.getTopicCapacityBytes()),
                 fromProto(proto.getStorage()),
                 proto.hasFollowing() ? TableMapper.fromProto(proto.getFollowing()) : Incarnation.NONE,
-                proto.getMachineBusyPercent());
+                proto.getMachineBusyPercent(),
+                TimingsMapper.fromProto(proto.getTimings()));
     }
 
     private static ControlProto.Storage toProto(Control.Storage storage) {
@@ -319,12 +321,17 @@ final class ControlMapper {
                 .setVersion(lookAt.version())
                 .setNodeTimeoutMs(lookAt.nodeTimeoutMs())
                 .setMeanAppends(lookAt.meanAppends())
+                .addAllSlowNodes(lookAt.slowNodes())
                 .build();
     }
 
     private static Control.LookAt fromProto(ControlProto.LookAt proto) {
         return new Control.LookAt(
-                proto.getFence(), proto.getVersion(), proto.getNodeTimeoutMs(), proto.getMeanAppends());
+                proto.getFence(),
+                proto.getVersion(),
+                proto.getNodeTimeoutMs(),
+                proto.getMeanAppends(),
+                List.copyOf(proto.getSlowNodesList()));
     }
 
     private static ControlProto.Suspected toProto(Control.Suspected suspected) {

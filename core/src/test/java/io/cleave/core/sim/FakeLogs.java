@@ -104,11 +104,7 @@ final class FakeLogs implements LogLayer {
 
     /** As when the only ledger of a dead writer's log was on disks that are given up. */
     void loseWhole(Incarnation writer) {
-        FakeLog log = log(writer.logId());
-        log.durable = 0;
-        log.replayFrom = 0;
-        log.closed = true;
-        log.cutShort = true;
+        log(writer.logId()).loseWhole();
         losses.giveUpAtOnce(writer.logId());
     }
 
@@ -120,7 +116,7 @@ final class FakeLogs implements LogLayer {
                 log.durable = world.chance(0.5) ? earlier : world.random.nextInt(earlier, log.durable);
                 log.entries.subList(log.durable, log.entries.size()).clear();
                 log.replayFrom = log.durable == 0 ? 0 : Math.min(log.replayFrom, replayFromAt(logId, log.durable - 1));
-                log.closed = true;
+                log.endByRestore();
             }
         });
     }
@@ -331,7 +327,7 @@ final class FakeLogs implements LogLayer {
 
             @Override
             public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
-                if (entry >= endOfPacks(logId)) {
+                if (entry >= endOfPacks(logId) || (searches && log(logId).lostToRestore(entry))) {
                     return remotely(host, life, () -> entry)
                             .thenCompose(gone -> CompletableFuture.failedFuture(new LostEntryException(logId, gone)));
                 }
