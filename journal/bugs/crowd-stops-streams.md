@@ -15,4 +15,5 @@ Status: partly fixed.
 **Cost.** Two comparisons for each append. A trace has a hash of 40 bits, so another producer's could be taken for it about once in 17 million lookups of a full table, and its count would have to match too.
 
 **What is left.** An old producer is still refused old timestamps if it has no trace in its present epoch: it has never written to the topic, or has raised its epoch since. The second can't be told from a renumbered retry.
+A topic keeps 65,536 traces, and from level 7 on a single crowd can be larger than that, so its earliest writers have none either (`PushedOutTest`).
 The first could, if every forgotten producer were known to have a trace. But a topic doesn't store whether it forgot some before level 6, and that would take a new format. The last assertion of that test is expected to fail.

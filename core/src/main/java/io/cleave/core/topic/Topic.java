@@ -182,29 +182,6 @@ public final class Topic implements RingItem {
         return TopicFootprint.heapBytes(this);
     }
 
-    /** The part of {@link #heapBytes} that is for more producers than a few. */
-    public int crowdHeapBytes() {
-        return producers instanceof ProducerCrowd ? producers.heapBytes(isPackable()) : 0;
-    }
-
-    /** Whether one more would add nothing to {@link #crowdHeapBytes}. */
-    public boolean hasFewProducers() {
-        return producers.size() < Producers.FEW;
-    }
-
-    /** Whether storing the batch would add a producer beyond the first, and so take memory that isn't counted yet. */
-    public boolean wouldGainProducer(Append append) {
-        return append.producer() != Append.NO_PRODUCER
-                && producers.size() > 0
-                && producers.find(append.producer()) == null;
-    }
-
-    /** Whether it would take such memory for a known producer. Those of a crowd count only with what they have so far. */
-    public boolean wouldGrowProducer(Append append) {
-        ProducerState known = producers instanceof ProducerCrowd ? producers.find(append.producer()) : null;
-        return known != null && known.growsWith(append, end);
-    }
-
     public PartitionRef ref() {
         return new PartitionRef(name, partition, hash, life);
     }
@@ -418,11 +395,6 @@ public final class Topic implements RingItem {
     /** Null if the batch should be stored; otherwise the answer that it gets instead. */
     public @Nullable Appended answerWithoutStoring(Append append) {
         return TopicProducers.answerWithoutStoring(this, append);
-    }
-
-    /** For a batch that would be stored: whether the topic can't remember any more about its producers. */
-    public boolean lacksRoomFor(Append append, int formatLevel) {
-        return TopicProducers.lacksRoomFor(this, append, formatLevel);
     }
 
     /** Adds the batch to the log, with any index nodes that it fills, and returns its offset. */

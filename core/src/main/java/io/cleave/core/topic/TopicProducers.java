@@ -16,19 +16,6 @@ final class TopicProducers {
     /** How far a client's clock may be ahead of a node's. */
     static final long SKEW_SECONDS = 60;
 
-    /** Keeps one topic's metadata well inside a log entry, however much each of them has to remember. */
-    private static final int MAX_STORED_ONE_BY_ONE = 10_000;
-
-    /** Blocks go by their bytes instead. This bounds the time of a search for idle ones. */
-    private static final int MAX_IN_BLOCKS = 1 << 17;
-
-    // Newcomers are refused first, so that those who are known have room to go on.
-    private static final int MAX_BYTES_FOR_NEWCOMERS = 2048 << 10;
-    private static final int MAX_BYTES_FOR_GROWTH = 2304 << 10;
-    private static final int MAX_BYTES = 2560 << 10;
-
-    private static final int MAX_OPEN_TRANSACTIONS = 10_000;
-
     /** From here on silent producers are forgotten sooner, so that there is room before newcomers need it. */
     private static final int CROWD = 5000;
 
@@ -72,26 +59,6 @@ final class TopicProducers {
         return known.epoch > append.producerEpoch()
                 ? Appended.without(Outcome.STALE_PRODUCER)
                 : known.answerWithoutStoring(append);
-    }
-
-    /** For a batch that would be stored. Nobody is pushed out to make room, since that one might be about to retry. */
-    static boolean lacksRoomFor(Topic topic, Append append, int formatLevel) {
-        if (append.producer() == Append.NO_PRODUCER || !(topic.producers instanceof ProducerCrowd crowd)) {
-            return false;
-        }
-        TopicTransactions transactions = topic.transactions();
-        if (append.transaction() != null
-                && transactions != null
-                && transactions.openCount() >= MAX_OPEN_TRANSACTIONS
-                && transactions.openOf(append.producer()) == null) {
-            return true;
-        }
-        ProducerState known = crowd.find(append.producer());
-        if (known != null) {
-            return crowd.bytes() >= (known.growsWith(append, topic.end) ? MAX_BYTES_FOR_GROWTH : MAX_BYTES);
-        }
-        return crowd.size() >= (formatLevel >= FormatLevel.SEVENTH ? MAX_IN_BLOCKS : MAX_STORED_ONE_BY_ONE)
-                || crowd.bytes() >= MAX_BYTES_FOR_NEWCOMERS;
     }
 
     /**

@@ -111,7 +111,7 @@ class ProducerCrowdTest {
 
     private Appended offer(Append append, int formatLevel) {
         Appended instead = topic.answerWithoutStoring(append);
-        if (instead != null || topic.lacksRoomFor(append, formatLevel)) {
+        if (instead != null || ProducerRoom.isLacking(topic, append, formatLevel)) {
             return instead != null ? instead : Appended.without(Outcome.TOO_MANY_PRODUCERS);
         }
         long offset = topic.store(append, log, now);

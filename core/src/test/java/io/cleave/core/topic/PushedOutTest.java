@@ -1,5 +1,6 @@
 package io.cleave.core.topic;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.bytes.ByteReader;
@@ -39,6 +40,27 @@ class PushedOutTest {
     }
 
     @Test
+    void ofACrowdThatIsLargerThanItsTracesTheLatestWritersKeepTheirs() {
+        long first = ProducerIds.issuedAt(now, 0);
+        long began = now;
+        topic.end = 3;
+        for (long id = first; id < first + 100_000; id++) {
+            TopicProducers.noteWrite(topic, new AppendRecord(topic.hash(), 0, 3, id, 0, now, 11, 0), now, now / 1000);
+            now++;
+        }
+        forgetIdle();
+        now += Append.SURELY_REMEMBERED.plusMinutes(2).toMillis();
+        assertThat(forgetIdle()).isTrue();
+
+        for (long latest : List.of(first + 41_000, first + 99_999)) {
+            assertThat(topic.isOldButNext(batch(latest, 0, 3, began), now)).isTrue();
+            assertThat(topic.doubtAfterACrowd(batch(latest, 0, 3, began).resuming(), now))
+                    .isNull();
+        }
+        assertThat(topic.doubtAfterACrowd(batch(first, 0, 3, began), now)).isEqualTo(Appended.UNPROVABLE_RETRY);
+    }
+
+    @Test
     void theTracesGoAfterADay() {
         long producer = forgetCrowd();
         now += Duration.ofDays(1).toMillis();
@@ -71,6 +93,10 @@ class PushedOutTest {
     }
 
     private Append batch(long producer, int epoch, int sequence) {
-        return new Append(topic.ref(), true, producer, epoch, sequence, 1, now, 11, ByteBuffer.allocate(8));
+        return batch(producer, epoch, sequence, now);
+    }
+
+    private Append batch(long producer, int epoch, int sequence, long timestamp) {
+        return new Append(topic.ref(), true, producer, epoch, sequence, 1, timestamp, 11, ByteBuffer.allocate(8));
     }
 }

@@ -327,7 +327,7 @@ class TopicTest {
         if (instead != null) {
             return instead;
         }
-        if (topic.lacksRoomFor(append, log.formatLevel())) {
+        if (ProducerRoom.isLacking(topic, append, log.formatLevel())) {
             return Appended.without(Outcome.TOO_MANY_PRODUCERS);
         }
         long offset = topic.store(append, log, wallMillis);

@@ -1,5 +1,6 @@
 package io.cleave.core.node.serve;
 
+import io.cleave.core.topic.ProducerRoom;
 import io.cleave.core.access.Scope;
 import io.cleave.core.access.TenantPrefixes;
 import io.cleave.core.access.Token;
@@ -16,7 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shares out a node's memory for {@linkplain Topic#crowdHeapBytes crowds of producers}. A topic belongs to a tenant, as {@link
+ * Shares out a node's memory for {@linkplain ProducerRoom#crowdHeapBytes crowds of producers}. A topic belongs to a tenant, as {@link
  * TenantPrefixes} says, or to nobody. A tenant's crowds must leave as much free as they hold, so others always find room.
  *
  * <p>A failover or a neighbour can take that room away at once. So the last of it is the tenant's allowance, which only its own
@@ -99,7 +100,7 @@ public final class ProducerMemory {
     /** For a batch that takes memory for its producer. One that is known already may go on when its tenant's share is used up. */
     boolean admits(Topic topic, boolean isNewcomer) {
         return state.topicHeapBytes() < memory.producerLimitBytes()
-                && (!isNewcomer || topic.hasFewProducers() || hasRoomForCrowdOf(topic))
+                && (!isNewcomer || ProducerRoom.hasFew(topic) || hasRoomForCrowdOf(topic))
                 && growth.admits(count.prefixes.tenantOf(topic.name()), BYTES_OF_A_PRODUCER);
     }
 
@@ -119,9 +120,9 @@ public final class ProducerMemory {
         growth.took(count.prefixes.tenantOf(topic.name()), bytes);
     }
 
-    /** @param bytesBefore the topic's {@link Topic#crowdHeapBytes} before the change */
+    /** @param bytesBefore the topic's {@link ProducerRoom#crowdHeapBytes} before the change */
     void changed(Topic topic, int bytesBefore) {
-        int more = topic.crowdHeapBytes() - bytesBefore;
+        int more = ProducerRoom.crowdHeapBytes(topic) - bytesBefore;
         if (more != 0) {
             count.add(topic, more);
             allowances.computeIfPresent(count.tenantOf(topic), (tenant, left) -> left - more);
@@ -178,8 +179,8 @@ public final class ProducerMemory {
     private void sweepSome(Count counting) {
         int[] work = {0};
         long through = state.topics.skim(new HashRange(nextHash, Long.MAX_VALUE), view -> {
-            if (view.mayHaveCrowd() && view.item() instanceof Topic topic && topic.crowdHeapBytes() > 0) {
-                counting.add(topic, topic.crowdHeapBytes());
+            if (view.mayHaveCrowd() && view.item() instanceof Topic topic && ProducerRoom.crowdHeapBytes(topic) > 0) {
+                counting.add(topic, ProducerRoom.crowdHeapBytes(topic));
             }
             return ++work[0] < TOPICS_PER_STEP;
         });

@@ -1,5 +1,6 @@
 package io.cleave.core.node.serve;
 
+import io.cleave.core.topic.ProducerRoom;
 import io.cleave.core.lifecycle.ReservedNames;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.node.state.LocalPartition;
@@ -288,9 +289,9 @@ public final class RequestHandler {
         if (instead != null) {
             return instead;
         }
-        boolean isNewcomer = topic.wouldGainProducer(append);
-        boolean grows = isNewcomer || topic.wouldGrowProducer(append);
-        if (topic.lacksRoomFor(append, state.log.formatLevel())) {
+        boolean isNewcomer = ProducerRoom.wouldGainOne(topic, append);
+        boolean grows = isNewcomer || ProducerRoom.wouldGrowOne(topic, append);
+        if (ProducerRoom.isLacking(topic, append, state.log.formatLevel())) {
             memory.trouble.topicIsFull(topic, nowNanos);
             return refuseProducer(topic);
         }
@@ -314,7 +315,7 @@ public final class RequestHandler {
         if (transaction != null && topic.openTransactionOf(transaction.producer()) == null) {
             TopicTransactions.begin(topic, transaction, state.log);
         }
-        int crowdBefore = topic.crowdHeapBytes();
+        int crowdBefore = ProducerRoom.crowdHeapBytes(topic);
         int bytesBefore = grows ? topic.heapBytes() : 0;
         Appended appended = add(append, topic, local);
         memory.changed(topic, crowdBefore);
