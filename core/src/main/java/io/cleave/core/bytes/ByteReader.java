@@ -96,6 +96,17 @@ public final class ByteReader {
         advance(length);
     }
 
+    public void skipVarints(int count) {
+        for (int i = 0; i < count; i++) {
+            varint();
+        }
+    }
+
+    /** Another reader of what this one has left. */
+    public ByteReader duplicate() {
+        return new ByteReader(bytes, position, end);
+    }
+
     /** Copies the next bytes. */
     public void copyTo(ByteWriter out, int length) {
         out.raw(bytes, advance(length), length);

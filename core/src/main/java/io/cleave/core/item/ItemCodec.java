@@ -1,5 +1,7 @@
 package io.cleave.core.item;
 
+import org.jspecify.annotations.Nullable;
+import io.cleave.core.topic.TopicSummary;
 import io.cleave.core.Invariant;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
@@ -25,6 +27,15 @@ public final class ItemCodec {
 
     /** @param formatLevel its writer's, or the first if its bytes don't say */
     public record Stored(RingItem item, long stamp, int formatLevel) {}
+
+    /** A stored topic without flags. */
+    record Unread(long hash, long stamp, ByteReader name, ByteReader body, TopicSummary summary) {
+        /** As {@link PackedTopic} would. */
+        void packInto(ByteWriter out) {
+            name.copyTo(out.varint(name.remaining()), name.remaining());
+            body.copyTo(out, body.remaining());
+        }
+    }
 
     private ItemCodec() {}
 
@@ -57,6 +68,25 @@ public final class ItemCodec {
                     .int8(flags >>> 8)
                     .int8(flags);
         }
+    }
+
+    /** Null unless the next item can be packed as it is. Only then does it pass over the item. */
+    static @Nullable Unread passOver(ByteReader in) {
+        ByteReader ahead = in.duplicate();
+        long stamp = ahead.varint();
+        long hash = ahead.int64();
+        ByteReader name = ahead.slice(ahead.count());
+        if (ahead.int8() != 0) {
+            return null;
+        }
+        ByteReader body = ahead.duplicate();
+        TopicSummary summary = TopicSummary.measure(name.remaining(), ahead);
+        int bodyBytes = ahead.position() - body.position();
+        if (summary == null || 2 + name.remaining() + bodyBytes > Place.MAX_LENGTH) {
+            return null;
+        }
+        in.skip(ahead.position() - in.position());
+        return new Unread(hash, stamp, name, body.slice(bodyBytes), summary);
     }
 
     public static Stored read(ByteReader in) {

@@ -204,6 +204,11 @@ public final class ItemMap {
         } else if (item instanceof Topic) {
             enqueue(page, slot);
         }
+        splitIfFull(page, slot);
+    }
+
+    /** @param slot the one that has just been put */
+    private void splitIfFull(ItemPage page, int slot) {
         if (page.size >= ItemPage.CAPACITY) {
             // Items that arrive in order leave their pages nearly full.
             pages.cutAt(page.hash(slot == page.size - 1 ? page.size - page.size / 8 : page.size / 2));
@@ -217,17 +222,37 @@ public final class ItemMap {
 
     /** The same, but keeps only the topics in {@code wanted}. */
     public void putAll(ByteReader in, HashRanges wanted) {
-        List<ItemCodec.Stored> run = new ArrayList<>();
+        List<Runnable> run = new ArrayList<>();
         while (in.remaining() > 0) {
-            ItemCodec.Stored next = ItemCodec.read(in);
-            if (wanted.contains(next.item().hash())) {
-                run.add(next);
+            ItemCodec.Unread usual = ItemCodec.passOver(in);
+            if (usual == null) {
+                ItemCodec.Stored next = ItemCodec.read(in);
+                if (wanted.contains(next.item().hash())) {
+                    run.add(() -> put(next));
+                }
+            } else if (wanted.contains(usual.hash())) {
+                run.add(() -> put(usual));
             }
         }
-        for (ItemCodec.Stored each : run) {
-            raiseFormatLevel(each.formatLevel());
-            put(each.item(), each.stamp(), /* packs= */ true);
+        run.forEach(Runnable::run);
+    }
+
+    private void put(ItemCodec.Stored stored) {
+        raiseFormatLevel(stored.formatLevel());
+        put(stored.item(), stored.stamp(), /* packs= */ true);
+    }
+
+    private void put(ItemCodec.Unread topic) {
+        if (!changing.isEmpty()) {
+            changing.remove(topic.hash());
         }
+        scratch.truncate(0);
+        topic.packInto(scratch);
+        ItemPage page = pages.seek(topic.hash());
+        addToTotals(page, -1);
+        int slot = page.putPacked(pages.slot, topic.hash(), topic.stamp(), scratch, topic.summary());
+        addToTotals(page, 1);
+        splitIfFull(page, slot);
     }
 
     /** The highest {@link FormatLevel} at which any of its items was read. Writing them at a lower one could lose parts. */

@@ -1,5 +1,6 @@
 package io.cleave.core.item;
 
+import io.cleave.core.topic.TopicSummary;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.group.Group;
@@ -44,7 +45,7 @@ final class ItemPage {
     @Nullable
     Object unlistedBy;
 
-    /** The highest {@link PackedTopic#lastMinuteOfDoubt} that it has had. */
+    /** The highest {@link TopicSummary#lastMinuteOfDoubt} that it has had. */
     long lastMinuteOfDoubt = Long.MIN_VALUE;
 
     private long[] slots = {};
@@ -195,10 +196,22 @@ final class ItemPage {
     void pack(int slot, Topic topic, ByteWriter scratch) {
         scratch.truncate(0);
         int flags = PackedTopic.write(topic, scratch);
-        int length = scratch.size();
-        if (length > Place.MAX_LENGTH) {
-            return;
+        if (scratch.size() <= Place.MAX_LENGTH) {
+            store(slot, scratch, flags, TopicSummary.of(topic));
+            topic.hasBeenPacked();
         }
+    }
+
+    /** As {@link #put}, for a topic without flags that is packed already. */
+    int putPacked(int found, long hash, long stamp, ByteWriter packed, TopicSummary summary) {
+        int slot = claim(found, hash, stamp, 0);
+        setPlace(slot, place(slot) & ~Place.UNLISTED);
+        store(slot, packed, 0, summary);
+        return slot;
+    }
+
+    private void store(int slot, ByteWriter packed, int flags, TopicSummary summary) {
+        int length = packed.size();
         long place = place(slot);
         if (length > Place.room(place)) {
             int room = Place.room(place) == 0 ? length : length + SPARE_BYTES;
@@ -210,14 +223,13 @@ final class ItemPage {
             place = Place.movedTo(place, free, room);
             free += room;
         }
-        scratch.copyTo(bytes, Place.start(place));
+        packed.copyTo(bytes, Place.start(place));
         setPlace(slot, Place.packed(place, length, flags));
         objects[slot] = null;
-        int counted = topic.heapBytes();
+        int counted = summary.heapBytes();
         heapBytes += counted - heapBytesAt(slot);
-        slots[slot * STRIDE + COUNTS] = (long) PackedTopic.firstMinuteOfUpkeep(topic) << Integer.SIZE | counted;
-        lastMinuteOfDoubt = Math.max(lastMinuteOfDoubt, PackedTopic.lastMinuteOfDoubt(topic));
-        topic.hasBeenPacked();
+        slots[slot * STRIDE + COUNTS] = (long) summary.firstMinuteOfUpkeep() << Integer.SIZE | counted;
+        lastMinuteOfDoubt = Math.max(lastMinuteOfDoubt, summary.lastMinuteOfDoubt());
     }
 
     /** Gives memory back if its topics have shrunk or gone. */

@@ -71,10 +71,15 @@ final class FewProducers implements Producers {
 
     @Override
     public int heapBytes(boolean isPacked) {
-        int bytes = Math.max(1, states.length) * (isPacked ? PACKED_BYTES : OBJECT_BYTES);
+        int withDigests = 0;
         for (ProducerState each : states) {
-            bytes += !each.hasDigests() ? 0 : isPacked ? LastBatches.PACKED_BYTES : LastBatches.HEAP_BYTES;
+            withDigests += each.hasDigests() ? 1 : 0;
         }
-        return bytes;
+        return heapBytes(states.length, withDigests, isPacked);
+    }
+
+    static int heapBytes(int producers, int withDigests, boolean isPacked) {
+        return Math.max(1, producers) * (isPacked ? PACKED_BYTES : OBJECT_BYTES)
+                + withDigests * (isPacked ? LastBatches.PACKED_BYTES : LastBatches.HEAP_BYTES);
     }
 }

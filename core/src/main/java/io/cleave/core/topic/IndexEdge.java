@@ -46,6 +46,15 @@ final class IndexEdge {
         in.copyTo(pointers, length);
     }
 
+    /** Passes over a stored one, and returns its {@link #packedBytes}. */
+    static int skip(ByteReader in) {
+        in.skipVarints(1);
+        in.skip(1);
+        int length = in.count();
+        in.skip(length);
+        return length;
+    }
+
     void writeTo(ByteWriter out) {
         out.varint(lastLog).int8(unfolded).sized(pointers);
     }

@@ -58,16 +58,33 @@ final class LastBatches {
 
     static LastBatches read(ByteReader in) {
         long flagged = in.varint();
-        long count = flagged & ~HAS_TIME;
-        if (count < 0 || count > KEPT) {
-            throw new MalformedException("a producer has digests of " + count + " batches");
-        }
-        int[] pairs = new int[2 * (int) count];
+        int count = countIn(flagged);
+        int[] pairs = new int[2 * count];
         for (int i = 0; i < pairs.length; i += 2) {
             pairs[i] = (int) in.varint();
             pairs[i + 1] = in.int32();
         }
         return new LastBatches(pairs, flagged == count ? ANY_TIME : in.signedVarint());
+    }
+
+    /** Passes over what {@link #read} would, and returns the number of batches. */
+    static int skip(ByteReader in) {
+        long flagged = in.varint();
+        int count = countIn(flagged);
+        for (int i = 0; i < count; i++) {
+            in.skipVarints(1);
+            in.skip(Integer.BYTES);
+        }
+        in.skipVarints(flagged == count ? 0 : 1);
+        return count;
+    }
+
+    private static int countIn(long flagged) {
+        long count = flagged & ~HAS_TIME;
+        if (count < 0 || count > KEPT) {
+            throw new MalformedException("a producer has digests of " + count + " batches");
+        }
+        return (int) count;
     }
 
     void writeTo(ByteWriter out, int formatLevel) {

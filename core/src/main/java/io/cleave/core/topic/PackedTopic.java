@@ -45,15 +45,4 @@ public final class PackedTopic {
         return (flags & (HAS_WATCH | ItemFlags.HAS_CHANGES)) == 0
                 && formatLevel >= ((flags & ItemFlags.HAS_CROWD) == 0 ? FormatLevel.SIXTH : FormatLevel.SEVENTH);
     }
-
-    /** Until this minute of the wall clock none of its producers is old enough to be watched, unless the clock is set back. */
-    public static int firstMinuteOfUpkeep(Topic topic) {
-        long minute = topic.producers.earliestWrite() / 60 + ProducerState.MEMORY_SECONDS / 60;
-        return (int) Math.max(0, Math.min(Integer.MAX_VALUE, minute));
-    }
-
-    /** Nor does one look as if it wrote in the future, unless the clock is set back to this minute. */
-    public static long lastMinuteOfDoubt(Topic topic) {
-        return (topic.producers.latestWrite() - ProducerState.MEMORY_SECONDS) / 60;
-    }
 }

@@ -12,7 +12,7 @@ final class TopicFootprint {
     private static final int PACKED_BYTES = 72;
 
     /** A topic that counts for more stays an object, since copying it for each append would cost more than the object does. */
-    private static final int MAX_PACKED_BYTES = 880;
+    static final int MAX_PACKED_BYTES = 880;
 
     /** Tombstones are limited by their number, and a deletion must free memory, so neither their objects nor this much of their record count. */
     private static final int TOMBSTONES_FREE_BYTES = 640;
@@ -51,11 +51,15 @@ final class TopicFootprint {
     }
 
     private static int packedBytes(Topic topic) {
-        return PACKED_BYTES
-                + topic.name().length()
-                + Math.max(IndexEdge.SMALL_BYTES, topic.index.packedBytes())
+        return packedBytes(
+                        topic.name().length(),
+                        topic.index.packedBytes(),
+                        topic.producers.heapBytes(/* isPacked= */ true))
                 + (topic.changes == null ? 0 : topic.changes.packedBytes())
-                + (topic.family == null ? 0 : topic.family.heapBytes())
-                + topic.producers.heapBytes(/* isPacked= */ true);
+                + (topic.family == null ? 0 : topic.family.heapBytes());
+    }
+
+    static int packedBytes(int nameBytes, int indexBytes, int producersBytes) {
+        return PACKED_BYTES + nameBytes + Math.max(IndexEdge.SMALL_BYTES, indexBytes) + producersBytes;
     }
 }

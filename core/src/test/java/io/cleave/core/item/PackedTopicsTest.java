@@ -73,6 +73,12 @@ class PackedTopicsTest {
             ItemMap copy = new ItemMap();
             copy.putAll(new ByteReader(expected.toBytes()));
             assertThat(objects(copy)).isLessThan(twins.size() / 10);
+            for (Topic twin : twins.values()) {
+                if (twin.hash() % 7 == 0) {
+                    long counted = copy.heapBytes(new HashRange(twin.hash(), twin.hash()));
+                    assertThat(counted).isEqualTo(Objects.requireNonNull(copy.get(twin.hash())).heapBytes());
+                }
+            }
             assertThat(written(copy, level)).isEqualTo(expected.toBytes());
         }
     }
@@ -109,6 +115,7 @@ class PackedTopicsTest {
         long hash = put("t").hash();
         append(topicAt(hash), 1, Append.NO_DIGEST, NOW);
         append(topicAt(hash), 2, Append.NO_DIGEST, NOW);
+        map.putAll(new ByteReader(written(map, FormatLevel.newest())));
 
         assertThat(checkpointAt(Duration.ofHours(23))).isZero();
         assertThat(checkpointAt(Duration.ofHours(30))).isOne();
