@@ -1,7 +1,5 @@
 package io.cleave.core.item;
 
-import org.jspecify.annotations.Nullable;
-import io.cleave.core.topic.TopicSummary;
 import io.cleave.core.Invariant;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
@@ -10,6 +8,8 @@ import io.cleave.core.ring.ItemFlags;
 import io.cleave.core.ring.RingItem;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.PackedTopic;
+import io.cleave.core.topic.TopicSummary;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored form of an item, in logs and in hand-overs: its stamp, hash and name, a header, and its kind's body. The hash
@@ -52,8 +52,9 @@ public final class ItemCodec {
         ByteReader packed = page.bytesOf(slot);
         int nameBytes = packed.count();
         packed.copyTo(out.varint(page.stamp(slot)).int64(page.hash(slot)).varint(nameBytes), nameBytes);
-        writeHeader(ItemKind.TOPIC, Place.flags(page.place(slot)), formatLevel, out);
-        packed.copyTo(out, packed.remaining());
+        int flags = Place.flags(page.place(slot));
+        writeHeader(ItemKind.TOPIC, PackedTopic.itemFlags(flags), formatLevel, out);
+        packed.copyTo(out, packed.remaining() - PackedTopic.unstoredBytes(flags));
     }
 
     private static void writeHeader(ItemKind kind, int flags, int formatLevel, ByteWriter out) {

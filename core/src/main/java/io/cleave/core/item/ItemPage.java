@@ -1,12 +1,12 @@
 package io.cleave.core.item;
 
-import io.cleave.core.topic.TopicSummary;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.group.Group;
 import io.cleave.core.ring.RingItem;
 import io.cleave.core.topic.PackedTopic;
 import io.cleave.core.topic.Topic;
+import io.cleave.core.topic.TopicSummary;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.IntStream;

@@ -2,10 +2,11 @@ package io.cleave.core.item;
 
 import io.cleave.core.ring.ItemFlags;
 import io.cleave.core.ring.RingItem;
+import io.cleave.core.topic.PackedTopic;
 import io.cleave.core.topic.Topic;
 import org.jspecify.annotations.Nullable;
 
-/** The item that {@link ItemMap#skim} has come to. Only {@link #item} unpacks it. */
+/** The item that {@link ItemMap#skim} has come to. Only {@link #item} and {@link #ifLookedAfter} unpack it. */
 public final class ItemView {
     private final ItemMap map;
     ItemPage page = new ItemPage();
@@ -27,7 +28,12 @@ public final class ItemView {
         return map.itemAt(page, slot);
     }
 
-    /** Null if it is packed, and so is a topic without settings of its own, upkeep or transactions. */
+    /** Null only for a topic that doesn't {@linkplain Topic#needsUpkeep need upkeep}, and so has no settings of its own. */
+    public @Nullable RingItem ifLookedAfter() {
+        return mayHave(PackedTopic.NEEDS_UPKEEP) ? item() : null;
+    }
+
+    /** Null if it is packed, and so is a topic that may be a family's member. */
     public @Nullable RingItem unlessPacked() {
         return page.object(slot);
     }

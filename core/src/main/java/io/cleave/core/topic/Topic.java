@@ -164,7 +164,7 @@ public final class Topic implements RingItem {
     /** For its map, whenever it has changed. Background work keeps topics with these parts, and may outlast the part. */
     public void pinIfLookedAfter() {
         Invariant.check(!isStale, STALE);
-        isPinned |= archive != null || ages != null || family instanceof CarrierCursor || hasOwnSettings();
+        isPinned |= archive != null || family instanceof CarrierCursor || !settings.mayBeMember();
     }
 
     /** Whether it is plain, so that it may be held as a {@link PackedTopic}. */
@@ -354,11 +354,10 @@ public final class Topic implements RingItem {
 
     /** Whether its owner may have to look at it now and then, for its retention, for compaction or for a transaction. */
     public boolean needsUpkeep() {
-        return archive != null || stableFrom(0) < end || ages != null || hasOwnSettings();
-    }
-
-    private boolean hasOwnSettings() {
-        return settings.version() > 0 && !settings.values().isEmpty();
+        return archive != null
+                || stableFrom(0) < end
+                || ages != null
+                || (settings.version() > 0 && !settings.values().isEmpty());
     }
 
     public boolean hasRecordsToDeleteBefore(long offset) {

@@ -25,7 +25,8 @@ final class TopicFootprint {
                 && topic.rare == RareParts.NONE
                 && (topic.changes == null || topic.changes.isBrief())
                 && (topic.family == null || !topic.family.isInUse())
-                && !topic.needsUpkeep()
+                && topic.archive == null
+                && topic.settings.mayBeMember()
                 && !topic.isChanging()
                 && packedBytes(topic) <= MAX_PACKED_BYTES;
     }
@@ -55,6 +56,8 @@ final class TopicFootprint {
                         topic.name().length(),
                         topic.index.packedBytes(),
                         topic.producers.heapBytes(/* isPacked= */ true))
+                + topic.settings.packedBytes()
+                + (topic.ages == null ? 0 : topic.ages.packedBytes())
                 + (topic.changes == null ? 0 : topic.changes.packedBytes())
                 + (topic.family == null ? 0 : topic.family.heapBytes());
     }

@@ -1,6 +1,5 @@
 package io.cleave.core.topic;
 
-import io.cleave.core.table.FormatLevel;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -17,6 +17,7 @@ import io.cleave.core.topic.AppendRecord;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.KnownProducers;
 import io.cleave.core.topic.Topic;
+import io.cleave.core.topic.TopicRetention;
 import io.cleave.core.topic.settings.TopicSetting;
 import io.cleave.core.topic.settings.TopicSettings;
 import java.nio.ByteBuffer;
@@ -76,7 +77,9 @@ class PackedTopicsTest {
             for (Topic twin : twins.values()) {
                 if (twin.hash() % 7 == 0) {
                     long counted = copy.heapBytes(new HashRange(twin.hash(), twin.hash()));
-                    assertThat(counted).isEqualTo(Objects.requireNonNull(copy.get(twin.hash())).heapBytes());
+                    assertThat(counted)
+                            .isEqualTo(Objects.requireNonNull(copy.get(twin.hash()))
+                                    .heapBytes());
                 }
             }
             assertThat(written(copy, level)).isEqualTo(expected.toBytes());
@@ -98,9 +101,9 @@ class PackedTopicsTest {
     }
 
     @Test
-    void aTopicThatHasHadSettingsStaysAnObjectSinceBackgroundWorkMayStillHaveIt() {
+    void aTopicThatHasBeenAFeedStaysAnObjectSinceBackgroundWorkMayStillHaveIt() {
         Topic topic = put("t");
-        topic.configure(TopicSettings.NONE.changedTo(Map.of(TopicSetting.RETENTION_BYTES, 1000L)));
+        topic.configure(TopicSettings.NONE.changedTo(Map.of(TopicSetting.FEED, 1L)));
         map.put(topic, 1);
         topic.configure(topic.settings().changedTo(Map.of()));
         map.put(topic, 2);
@@ -184,6 +187,35 @@ class PackedTopicsTest {
         IntStream.range(0, 10).forEach(turn -> map.packIdleAbove(500_000));
 
         assertThat(objects(map)).isZero();
+    }
+
+    @Test
+    void aPackedTopicWithARetentionIsShownToSweepsAndGoesOnCountingItsAges() {
+        Topic twin = Topic.created("t");
+        long hash = put("t").hash();
+        for (Topic each : List.of(topicAt(hash), twin)) {
+            each.configure(TopicSettings.NONE.changedTo(Map.of(TopicSetting.RETENTION_MS, 60_000L)));
+            append(each, 1, Append.NO_DIGEST, NOW);
+        }
+        put("plain");
+
+        for (long second = 0; second < 90; second++) {
+            map.packIdle();
+            assertThat(objects(map)).isZero();
+            List<Topic> shown = new ArrayList<>(List.of(twin));
+            map.skim(HashRange.ALL, view -> !(view.ifLookedAfter() instanceof Topic topic) || shown.add(topic));
+            assertThat(shown).hasSize(2);
+            for (Topic each : shown) {
+                TopicRetention.apply(each, 0, second * 1_000_000_000, NOW + second * 1000);
+            }
+            map.packIdle();
+            ByteWriter expected = new ByteWriter(0);
+            ItemCodec.write(twin, 0, FormatLevel.newest(), expected);
+            ByteWriter copied = new ByteWriter(0);
+            map.write(new HashRange(hash, hash), 0, new ItemRun(copied, FormatLevel.newest(), 1000));
+            assertThat(copied.toBytes()).isEqualTo(expected.toBytes());
+        }
+        assertThat(topicAt(hash).start()).isOne();
     }
 
     @Test

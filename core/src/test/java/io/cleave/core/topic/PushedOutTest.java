@@ -1,6 +1,5 @@
 package io.cleave.core.topic;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.bytes.ByteReader;
@@ -9,6 +8,7 @@ import io.cleave.core.table.FormatLevel;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Every batch here is stamped as it is sent, as kafkajs's retries are. */

@@ -187,7 +187,7 @@ public final class Keeper {
         int[] visited = {0};
         boolean concernsPlain = keeping.concernsPlainTopics();
         long through = state.topics.skim(new HashRange(nextHash, Long.MAX_VALUE), view -> {
-            RingItem item = concernsPlain ? view.item() : view.unlessPacked();
+            RingItem item = concernsPlain ? view.item() : view.ifLookedAfter();
             if (item instanceof Topic topic && !topic.isDeleted() && keeping.concerns(topic)) {
                 found.add(topic);
             }

@@ -69,7 +69,7 @@ public final class RetentionPledger {
     private long scan(HashRange range) {
         int[] visited = {0};
         return state.topics.skim(range, view -> {
-            if (view.unlessPacked() instanceof Topic topic) {
+            if (view.ifLookedAfter() instanceof Topic topic) {
                 longestOwnMs = Math.max(longestOwnMs, topic.settings().retentionMs(0));
             }
             return ++visited[0] < topicsPerStep;

@@ -118,6 +118,7 @@ final class SizeChecks {
             Topic topic,
             Supplier<CompletableFuture<BackwardMeasure.Result>> measure,
             Consumer<BackwardMeasure.Result> use) {
+        topic.pin();
         running.add(topic.hash());
         state.log.afterDurable(() -> {
             var unused = measure.get()

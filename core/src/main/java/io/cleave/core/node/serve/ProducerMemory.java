@@ -1,11 +1,11 @@
 package io.cleave.core.node.serve;
 
-import io.cleave.core.topic.ProducerRoom;
 import io.cleave.core.access.Scope;
 import io.cleave.core.access.TenantPrefixes;
 import io.cleave.core.access.Token;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.topic.ProducerRoom;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicMemory;
 import java.time.Duration;

@@ -1,6 +1,5 @@
 package io.cleave.core.node.serve;
 
-import io.cleave.core.topic.ProducerRoom;
 import io.cleave.core.lifecycle.ReservedNames;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.node.state.LocalPartition;
@@ -13,6 +12,7 @@ import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.FeedBatch;
 import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.ProducerRoom;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.TopicTransactions;

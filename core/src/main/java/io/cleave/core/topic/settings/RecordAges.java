@@ -15,6 +15,8 @@ import java.util.function.LongUnaryOperator;
  * from the stored ages.
  */
 public final class RecordAges {
+    public static final int UNSTORED_BYTES = 17;
+
     /** Records stay for up to about three such shares of the retention longer than they must. */
     private static final int SHARES_OF_RETENTION = 8;
 
@@ -28,6 +30,7 @@ public final class RecordAges {
 
     private static final int BASE_HEAP_BYTES = 160;
     private static final int HEAP_BYTES_PER_MARK = 40;
+    private static final int PACKED_BYTES_PER_MARK = 8;
 
     /** Every record before the offset has at least this age. */
     private record Mark(long offset, long ageMs) {}
@@ -65,6 +68,21 @@ public final class RecordAges {
     public void writeTo(ByteWriter out) {
         out.varint(marks.size());
         marks.forEach(mark -> out.varint(mark.offset()).varint(mark.ageMs()));
+    }
+
+    /** When this owner last counted, in {@link #UNSTORED_BYTES}, for a topic that is held as bytes. */
+    public void writeUnstored(ByteWriter out) {
+        out.int8(counting ? 1 : 0).int64(countedAtNanos).int64(countedAtMillis);
+    }
+
+    public void readUnstored(ByteReader in) {
+        counting = in.int8() != 0;
+        countedAtNanos = in.int64();
+        countedAtMillis = in.int64();
+    }
+
+    public int packedBytes() {
+        return UNSTORED_BYTES + marks.size() * PACKED_BYTES_PER_MARK;
     }
 
     public int heapBytes() {

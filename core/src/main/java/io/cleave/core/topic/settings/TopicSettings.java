@@ -30,6 +30,7 @@ public record TopicSettings(
     private static final int HEAP_BYTES_WITHOUT_MAPS = 48;
     private static final int BASE_HEAP_BYTES = 320;
     private static final int HEAP_BYTES_PER_VALUE = 24;
+    private static final int PACKED_BYTES_PER_VALUE = 8;
 
     /** Set in the byte that says which setting an entry is about, if the entry is its ticket and not its value. */
     private static final int TICKET = 0x40;
@@ -196,6 +197,11 @@ public record TopicSettings(
     /** Of a whole batch, as in Kafka. */
     public long maxMessageBytes() {
         return valueOf(TopicSetting.MAX_MESSAGE_BYTES);
+    }
+
+    /** About what they take as bytes. */
+    public int packedBytes() {
+        return version == 0 ? 0 : PACKED_BYTES_PER_VALUE * (1 + values.size() + tickets.size());
     }
 
     /** An estimate. Topics without settings share one object. */
