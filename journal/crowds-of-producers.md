@@ -34,7 +34,15 @@ The status names a topic that has refused a producer in the last 30 s, a node th
 
 ## Measurements
 
-MEASUREMENTS
+`workloads/extra/TopicCosts.java` had 4,160 producers write once to each of 3,000 topics, which is ten times the crowd at which a node used to stop, and none was refused. These are single runs, by the live heap.
+
+| | counted before | now | pairs in the shipped limit of 1 GiB, by arithmetic |
+| --- | ---: | ---: | ---: |
+| Cleave's client, bytes for a pair | 128 | 11.9 | 90 million, from 8.3 |
+| a stock producer | 232 | 17.1 | 63 million, from 4.6 |
+
+No node has been filled that far, and no failover of one has been timed. `ProducerCrowdTest` has 100,000 stock producers write to one topic, hands it over, and gets each one's offset back for its retry.
+With real processes, 10,500 short-lived producers and a newcomer got in, a group outlived 50,000 deleted topics, and a list of five names cost as much beside 400,000 unlisted topics as beside 40,000.
 
 ## Deleted topics' offsets
 

@@ -6,8 +6,8 @@ import io.cleave.core.log.Logs;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.ring.HashRange;
-import io.cleave.core.ring.HashRanges;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Table;
 import io.cleave.core.table.Tenure;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -70,6 +70,9 @@ public final class ReplayCache {
 
     /** Of live logs, for ranges on their way here that the first replay of the same log lacks. */
     private final List<Archive> further = new ArrayList<>();
+
+    /** The background reads it after a loss. */
+    private volatile Table table = Table.UNSEEDED;
 
     private List<PreviousLog> previousLogs = List.of();
     private String lastFailure = "";
@@ -141,8 +144,9 @@ public final class ReplayCache {
         return archive == null ? 0 : archive.replay.bytes();
     }
 
-    public void expect(List<PreviousLog> logs) {
-        previousLogs = logs;
+    public void tableChanged(Table newer, int self) {
+        table = newer;
+        previousLogs = PreviousLog.of(self, newer);
     }
 
     /** Closes and reads this node's own earlier logs, before any of their partitions is on its way in. */
@@ -181,6 +185,16 @@ public final class ReplayCache {
             readLive(writer, archive, 0, whenRead);
         }
         return archive != null;
+    }
+
+    /** As {@link #keepUp}, for a large log. The replay also keeps what the writer takes on later. */
+    boolean standBy(Incarnation writer, List<HashRange> ranges, Runnable whenRead) {
+        Archive archive = idleArchive(writer, ranges);
+        if (archive != null) {
+            archive.replay.widen();
+            archive.replay.window.logIsLarge();
+        }
+        return keepUp(writer, ranges, whenRead);
     }
 
     /**
@@ -230,11 +244,13 @@ public final class ReplayCache {
         return environment.clock().nanos() < archive.neededUntilNanos;
     }
 
-    /** Drops all other ranges from a live log's replay, and says whether it could do so now. */
-    boolean keepOnly(Incarnation writer, HashRanges kept) {
+    /**
+     * Has a live log's replay drop these ranges. Says whether it could do so now.
+     */
+    boolean drop(Incarnation writer, List<HashRange> givenAway) {
         Archive archive = archives.get(writer);
         if (archive != null && !archive.reading && !archive.closing) {
-            archive.replay.keepOnly(kept);
+            archive.replay.drop(givenAway);
         }
         return archive == null || !archive.reading;
     }
@@ -310,6 +326,9 @@ public final class ReplayCache {
                 durable.thenCompose(end -> (hasFailed ? replayer.advance(sofar, end) : replayer.keepUp(sofar, end))
                         .thenApply(replay -> end)),
                 (end, failure) -> {
+                    // A follower doesn't ask while it reads, and a large log takes longer than an unwanted replay is
+                    // kept.
+                    archive.wantedAtNanos = environment.clock().nanos();
                     archive.pursuit.ended(
                             end != null && end > 0, environment.clock().nanos());
                     whenRead.run();
@@ -350,17 +369,17 @@ public final class ReplayCache {
                         ? withEarlierHolders(whole, end)
                         : CompletableFuture.completedFuture(whole))
                 .exceptionallyCompose(failure -> LostEntryException.caused(failure)
-                        ? new Salvage(replayer, sofar, end).runWithEarlierHolders(logs)
+                        ? new Salvage(replayer, sofar, end).runWithEarlierHolders(logs, table)
                         : CompletableFuture.failedFuture(failure));
     }
 
     /** The changes to a continued range have to be applied again, to what its earlier holder had. */
     private CompletableFuture<Replay> withEarlierHolders(Replay cutShort, long end) {
         return !cutShort.hasOpenContinuation() || end < cutShort.next()
-                ? new EarlierHolders(environment.logs(), replayer, cutShort)
+                ? new EarlierHolders(environment.logs(), table, replayer, cutShort)
                         .find()
                         .thenApply(cutShort::withEarlier)
-                : new Salvage(replayer, cutShort, end).runWithEarlierHolders(environment.logs());
+                : new Salvage(replayer, cutShort, end).runWithEarlierHolders(environment.logs(), table);
     }
 
     private void reportGaps(Incarnation writer, Replay replay) {

@@ -3,6 +3,7 @@ package io.cleave.server.kafka.group;
 import io.cleave.core.group.GroupBroker;
 import io.cleave.core.table.Table;
 import io.cleave.server.kafka.common.TopicDirectory;
+import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.RepeatedCommits;
 import io.cleave.server.listing.GroupShares;
@@ -18,6 +19,8 @@ public final class GroupApis {
     private final MembershipApi membership;
     private final OffsetsApi offsets;
     private final GroupAdminApi admin;
+    private final ConsumerBeats beats;
+    private final ConsumerDescriptions descriptions;
     private final CommitPace pace = new CommitPace();
 
     /** Completes when every request so far has been put to the node. A commit first waits for its topics' owners. */
@@ -27,35 +30,26 @@ public final class GroupApis {
     public GroupApis(
             GroupBroker broker,
             GroupShares shares,
-            HeartbeatRelay relay,
+            GroupRelay relay,
             TopicDirectory directory,
+            Surveyor surveyor,
             Supplier<Table> tables,
             Executor thread) {
         this.thread = thread;
         this.tables = tables;
-        GroupCalls calls = new GroupCalls(
-                broker, new RelayedChanges(relay.changes, tables.get().ringVersion()), thread);
+        GroupCalls calls = new GroupCalls(broker, relay, relay.newLine(), thread);
         membership = new MembershipApi(
                 calls,
-                relay,
                 new UnreadPartitions(calls, directory),
                 new UnlistedSubscriptions(() -> tables.get().unlistedPrefixes()));
-        offsets = new OffsetsApi(calls, directory, new RepeatedCommits(), relay);
-        admin = new GroupAdminApi(calls, shares, relay);
+        offsets = new OffsetsApi(calls, directory, new RepeatedCommits());
+        admin = new GroupAdminApi(calls, shares);
+        beats = new ConsumerBeats(calls, surveyor);
+        descriptions = new ConsumerDescriptions(calls);
     }
 
     public void findCoordinator(KafkaRequest request) {
-        if (FindCoordinatorApi.isForTransactions(request)) {
-            FindCoordinatorApi.handleTransactional(request, tables.get());
-            return;
-        }
-        inOrder(
-                request,
-                () -> FindCoordinatorApi.handle(
-                        request,
-                        group -> request.home()
-                                .map(home -> new FindCoordinatorApi.Location(home.id(), home.kafka()))
-                                .or(() -> FindCoordinatorApi.ownerIn(tables.get(), group))));
+        inOrder(request, () -> FindCoordinatorApi.handleAtNode(request, tables.get()));
     }
 
     public void join(KafkaRequest request) {
@@ -70,6 +64,26 @@ public final class GroupApis {
     public void heartbeat(KafkaRequest request) {
         pace.heartbeat();
         membership.heartbeat(request);
+    }
+
+    /** One that may give partitions up waits for the commits ahead of it, which would be refused afterwards. */
+    public void consumerHeartbeat(KafkaRequest request) {
+        if (!Api.HAS_CONSUMER_PROTOCOL) {
+            ConsumerBeats.refuseAsSwitchedOff(request);
+            return;
+        }
+        pace.heartbeat();
+        beats.read(request).ifPresent(beat -> {
+            if (beat.needsOrdering() || beat.owned() != null) {
+                inTurn(request, afterCatchingUp(request, () -> beats.serve(request, beat)));
+            } else {
+                beats.serve(request, beat);
+            }
+        });
+    }
+
+    public void describeConsumers(KafkaRequest request) {
+        costly(request, () -> descriptions.describe(request));
     }
 
     public void leave(KafkaRequest request) {
