@@ -44,6 +44,6 @@ With three producers of six partitions each, it worked. Each cell is one run on 
 
 The round had no time left to mend and test that. A next attempt must know before a move whether it can reach a node, and ask one question for each range instead of each partition. It would still not cover an owner's failure, when the client reverses its unanswered batches by itself.
 
-**Tests.** `ConstantMovesIT` runs the client through moves and stops. `PlainJavaProducerTest`, which is expected to fail, shows a deposed owner's refusals.
+**Tests.** `ConstantMovesIT` runs the client through moves. `PlainJavaProducerTest`, which is expected to fail, shows a deposed owner's refusals.
 
 Known issue: Kafka's Java producer without idempotence, which `acks=1` switches off silently, can store records out of order when an owner fails or is evicted. Keep `acks=all`, or set `max.in.flight.requests.per.connection=1`.
