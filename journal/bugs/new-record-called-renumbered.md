@@ -8,10 +8,10 @@ Status: partly fixed.
 
 **Cause.** An equal batch counts as new only if it is stamped later than the stored one, and the owner compared it with the topic's highest timestamp.
 
-**Fix.** The owner also remembers by how much that exceeds the producer's own.
+**Fix.** The owner remembers the producer's own highest timestamp instead, and checkpoints and copies carry that.
 
-**Why the rest stays.** Neither the log nor a checkpoint has that difference, so a new owner lacks it, and storing it takes a new format level. It is kept in four bytes, which hold 24 days.
+**Why the rest stays.** An append's record in the log lacks it, and adding it takes a new format level.
 
-**Tests.** `ReusedSequenceTest.anotherProducersFastClockDoesNotMakeANewBatchLookStored` fails without the fix. `norDoesATimestampThatIsAYearAhead` is expected to fail.
+**Tests.** `ReusedSequenceTest.anotherProducersFastClockDoesNotMakeANewBatchLookStored` and `norDoesATimestampThatIsAYearAhead` fail without the fix. `RenumberedAfterReplayTest` is expected to fail.
 
-Known issue: After one of its sends has failed, an idempotent producer's new batch can get `UNKNOWN_SERVER_ERROR` if it equals one of its last five, another producer has stamped the topic ahead, and the topic has moved since or that stamp is over 24 days ahead. The batch isn't stored. Send it again.
+Known issue: After one of its sends has failed, an idempotent producer's new batch can get `UNKNOWN_SERVER_ERROR` if it equals one of its last five, another producer has stamped the topic ahead, and a new owner has replayed its last write since. The batch isn't stored. Send it again.

@@ -7,6 +7,9 @@ import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.ring.ItemFlags;
 import io.cleave.core.ring.RingItem;
 import io.cleave.core.table.FormatLevel;
+import io.cleave.core.topic.PackedTopic;
+import io.cleave.core.topic.TopicSummary;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored form of an item, in logs and in hand-overs: its stamp, hash and name, a header, and its kind's body. The hash
@@ -25,12 +28,36 @@ public final class ItemCodec {
     /** @param formatLevel its writer's, or the first if its bytes don't say */
     public record Stored(RingItem item, long stamp, int formatLevel) {}
 
+    /** A stored topic without flags. */
+    record Unread(long hash, long stamp, ByteReader name, ByteReader body, TopicSummary summary) {
+        /** As {@link PackedTopic} would. */
+        void packInto(ByteWriter out) {
+            name.copyTo(out.varint(name.remaining()), name.remaining());
+            body.copyTo(out, body.remaining());
+        }
+    }
+
     private ItemCodec() {}
 
     public static void write(RingItem item, long stamp, int formatLevel, ByteWriter out) {
         ItemKind kind = ItemKind.of(item);
         int flags = item.flags(formatLevel);
         out.varint(stamp).int64(item.hash()).string(item.name());
+        writeHeader(kind, flags, formatLevel, out);
+        item.writeBody(out, flags, formatLevel);
+    }
+
+    /** The same for a topic that is packed {@linkplain PackedTopic#isStoredAs as that level stores it}. */
+    static void write(ItemPage page, int slot, int formatLevel, ByteWriter out) {
+        ByteReader packed = page.bytesOf(slot);
+        int nameBytes = packed.count();
+        packed.copyTo(out.varint(page.stamp(slot)).int64(page.hash(slot)).varint(nameBytes), nameBytes);
+        int flags = Place.flags(page.place(slot));
+        writeHeader(ItemKind.TOPIC, PackedTopic.itemFlags(flags), formatLevel, out);
+        packed.copyTo(out, packed.remaining() - PackedTopic.unstoredBytes(flags));
+    }
+
+    private static void writeHeader(ItemKind kind, int flags, int formatLevel, ByteWriter out) {
         if (kind.level == FormatLevel.FIRST && (flags & ~ItemFlags.OF_FIRST_LEVEL) == 0) {
             out.int8(kind == ItemKind.GROUP ? GROUP | flags : flags);
         } else {
@@ -42,7 +69,25 @@ public final class ItemCodec {
                     .int8(flags >>> 8)
                     .int8(flags);
         }
-        item.writeBody(out, flags, formatLevel);
+    }
+
+    /** Null unless the next item can be packed as it is. Only then does it pass over the item. */
+    static @Nullable Unread passOver(ByteReader in) {
+        ByteReader ahead = in.duplicate();
+        long stamp = ahead.varint();
+        long hash = ahead.int64();
+        ByteReader name = ahead.slice(ahead.count());
+        if (ahead.int8() != 0) {
+            return null;
+        }
+        ByteReader body = ahead.duplicate();
+        TopicSummary summary = TopicSummary.measure(name.remaining(), ahead);
+        int bodyBytes = ahead.position() - body.position();
+        if (summary == null || 2 + name.remaining() + bodyBytes > Place.MAX_LENGTH) {
+            return null;
+        }
+        in.skip(ahead.position() - in.position());
+        return new Unread(hash, stamp, name, body.slice(bodyBytes), summary);
     }
 
     public static Stored read(ByteReader in) {

@@ -1,6 +1,5 @@
 package io.cleave.core.topic;
 
-import java.util.Arrays;
 import java.util.List;
 
 /** The producers that a topic remembers, or why they can't be told. */
@@ -15,7 +14,7 @@ public record KnownProducers(Outcome outcome, List<Producer> producers) {
     public static KnownProducers of(Topic topic) {
         return new KnownProducers(
                 Outcome.OK,
-                Arrays.stream(topic.producers)
+                topic.producers.all().stream()
                         .map(each -> new Producer(
                                 each.id,
                                 each.epoch,

@@ -21,19 +21,13 @@ import org.jspecify.annotations.Nullable;
  * A topic's metadata: all that moves in a split. The records stay in the logs that they were written to. A topic with
  * several partitions has one of these for each, at hashes of their own. {@link TopicCodec} stores it, and {@link
  * TopicProducers} judges its batches.
+ *
+ * <p>Most topics are objects only while they are being used, and are {@linkplain PackedTopic packed} at the end of the node's turn.
+ * Whoever keeps one for longer must {@link #pin} it.
  */
 public final class Topic implements RingItem {
 
-    /** Its objects' headers and fields and its slot in a page, with the 8-byte references that ZGC uses. */
-    private static final int BASE_HEAP_BYTES = 336;
-
-    /** Tombstones are limited by their number, and a deletion must free memory, so this much of their record isn't counted. */
-    private static final int TOMBSTONES_FREE_HEAP_BYTES = 640;
-
-    private static final int HEAP_BYTES_PER_PRODUCER = 128;
-
-    /** A writer or two, and their restarts. The number of topics bounds what these take. */
-    private static final int FEW_PRODUCERS = 4;
+    private static final String STALE = "a topic was kept beyond its turn without being pinned";
 
     private final String name;
     private final long hash;
@@ -43,11 +37,10 @@ public final class Topic implements RingItem {
     final IndexEdge index;
     Partitioning partitioning = Partitioning.SINGLE;
 
-    /** In the order of their ids. */
-    ProducerState[] producers = TopicProducers.NONE;
+    Producers producers = Producers.NONE;
 
-    /** Whether some producer has had digests of its batches, which take memory. */
-    boolean hasDigests;
+    @Nullable
+    ProducerWatch watch;
 
     long end;
     long maxTimestamp = -1;
@@ -76,6 +69,11 @@ public final class Topic implements RingItem {
     /** It passes from one life of the name to the next. */
     @Nullable
     ChangeRecord changes;
+
+    private boolean isPinned;
+
+    /** Its bytes have taken its place, so a change to it would be lost. */
+    private boolean isStale;
 
     Topic(PartitionRef ref, boolean deleted, IndexEdge index) {
         name = ref.topic();
@@ -148,6 +146,7 @@ public final class Topic implements RingItem {
 
     @Override
     public long hash() {
+        assert !isStale : STALE;
         return hash;
     }
 
@@ -156,41 +155,31 @@ public final class Topic implements RingItem {
         return deleted;
     }
 
-    /** An estimate. An empty topic counts as much as one with a producer and a few batches, since it will have them. */
+    /** Keeps this object in its map for as long as the topic stays there. */
+    public void pin() {
+        Invariant.check(!isStale, STALE);
+        isPinned = true;
+    }
+
+    /** For its map, whenever it has changed. Background work keeps topics with these parts, and may outlast the part. */
+    public void pinIfLookedAfter() {
+        Invariant.check(!isStale, STALE);
+        isPinned |= archive != null || family instanceof CarrierCursor || !settings.mayBeMember();
+    }
+
+    /** Whether it is plain, so that it may be held as a {@link PackedTopic}. */
+    public boolean isPackable() {
+        return !isPinned && TopicFootprint.mayBePacked(this);
+    }
+
+    /** For its map. */
+    public void hasBeenPacked() {
+        isStale = true;
+    }
+
     @Override
     public int heapBytes() {
-        int contents = Math.max(IndexEdge.SMALL_BYTES, index.heapBytes())
-                + Math.max(1, producers.length) * heapBytesPerProducer()
-                + settings.heapBytes()
-                + (family == null ? 0 : family.heapBytes())
-                + (ages == null ? 0 : ages.heapBytes())
-                + (archive == null ? 0 : archive.heapBytes())
-                + rare.heapBytes();
-        int record = changes == null ? 0 : changes.heapBytes();
-        return BASE_HEAP_BYTES
-                + name.length()
-                + (deleted ? Math.max(0, record - TOMBSTONES_FREE_HEAP_BYTES) : contents + record);
-    }
-
-    public int heapBytesPerProducer() {
-        return HEAP_BYTES_PER_PRODUCER + (hasDigests ? LastBatches.HEAP_BYTES : 0);
-    }
-
-    /** The part of {@link #heapBytes} that is for producers beyond the first few. */
-    public int crowdHeapBytes() {
-        return Math.max(0, producers.length - FEW_PRODUCERS) * heapBytesPerProducer();
-    }
-
-    /** Whether one more would add nothing to {@link #crowdHeapBytes}. */
-    public boolean hasFewProducers() {
-        return producers.length < FEW_PRODUCERS;
-    }
-
-    /** Whether storing the batch would add a producer beyond the first, and so take memory that isn't counted yet. */
-    public boolean wouldGainProducer(Append append) {
-        return append.producer() != Append.NO_PRODUCER
-                && producers.length > 0
-                && TopicProducers.indexOf(producers, append.producer()) < 0;
+        return TopicFootprint.heapBytes(this);
     }
 
     public PartitionRef ref() {
@@ -296,6 +285,7 @@ public final class Topic implements RingItem {
     }
 
     public long end() {
+        assert !isStale : STALE;
         return end;
     }
 
@@ -416,7 +406,7 @@ public final class Topic implements RingItem {
                 append.producerEpoch(),
                 Math.max(maxTimestamp, append.maxTimestamp()),
                 append.digest(),
-                append.resumes() && !append.isFirst() && TopicProducers.indexOf(producers, append.producer()) < 0
+                append.resumes() && !append.isFirst() && producers.find(append.producer()) == null
                         ? append.sequence()
                         : 0);
         int bytes = append.batch().remaining();
@@ -439,6 +429,7 @@ public final class Topic implements RingItem {
 
     /** The owner and its heirs both go through here, so what a replay stores can't come out differently. */
     private void apply(AppendRecord record, long stampedBy, int batchBytes, RecordPosition position, long wallMillis) {
+        Invariant.check(!isStale, STALE);
         Invariant.check(record.offset() == end, "a topic's offsets have a gap or an overlap");
         index.add(end, position);
         end += record.records();
@@ -446,8 +437,7 @@ public final class Topic implements RingItem {
         TopicRetention.countSize(this);
         maxTimestamp = record.maxTimestamp();
         if (record.producer() != Append.NO_PRODUCER) {
-            TopicProducers.writerOf(this, record).wrote(record, stampedBy, wallMillis / 1000);
-            hasDigests |= record.digest() != Append.NO_DIGEST;
+            TopicProducers.noteWrite(this, record, stampedBy, wallMillis / 1000);
         }
     }
 
@@ -475,11 +465,6 @@ public final class Topic implements RingItem {
     /** No retry of a batch at these offsets will be confirmed. The topic must then be written whole. */
     public void disown(long from, long to) {
         TopicProducers.endEpochsOfWriters(this, from, to);
-    }
-
-    /** For {@code ItemPage.prefetch}. The result means nothing. */
-    public int touch() {
-        return name.length() + index.touch() + (producers.length == 0 ? 0 : producers[0].touch());
     }
 
     boolean hasForgotten() {

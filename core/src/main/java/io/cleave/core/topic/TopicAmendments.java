@@ -7,6 +7,7 @@ import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.ordering.ChangeRecord;
 import io.cleave.core.ordering.Entry;
+import io.cleave.core.ring.ItemFlags;
 import io.cleave.core.table.FormatLevel;
 import java.util.List;
 import java.util.Objects;
@@ -39,12 +40,12 @@ public final class TopicAmendments {
 
     /** Whether {@link #writeWithoutProducers} is allowed and worthwhile. A topic that has producers has been stored before. */
     public static boolean mayOmitProducers(Topic topic, OwnLog log) {
-        return topic.producers.length >= MANY_PRODUCERS && log.formatLevel() >= FormatLevel.FIFTH;
+        return topic.producers.size() >= MANY_PRODUCERS && log.formatLevel() >= FormatLevel.FIFTH;
     }
 
     /** For a topic whose producers are as the log has them. */
     public static void writeWithoutProducers(Topic topic, OwnLog log) {
-        int flags = topic.flags(log.formatLevel());
+        int flags = topic.flags(log.formatLevel()) & ~ItemFlags.HAS_CROWD;
         ByteWriter out = log.begin(RecordKind.AMENDED).int64(topic.hash()).varint(flags);
         TopicCodec.writeBody(topic, /* withProducers= */ false, out, flags, log.formatLevel());
         log.end();
@@ -58,7 +59,6 @@ public final class TopicAmendments {
         }
         Topic amended = TopicCodec.read(earlier.hash(), earlier.name(), (int) flags, in);
         amended.producers = earlier.producers;
-        amended.hasDigests = earlier.hasDigests;
         amended.rare = amended.rare.withPushedOut(earlier.rare.pushedOut());
         return amended;
     }

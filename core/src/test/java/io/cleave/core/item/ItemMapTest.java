@@ -41,6 +41,8 @@ class ItemMapTest {
             HashRange other = randomRange();
             assertThat(changedSince(map, other, round / 2)).isEqualTo(expected(other, round / 2));
             assertThat(map.count(other)).isEqualTo(expected(other, 0).size());
+            List<Long> hashes = expected(other, 0);
+            assertThat(map.hashAt(other, round)).isEqualTo(round < hashes.size() ? hashes.get(round) : other.last());
             assertThat(map.heapBytes(other)).isEqualTo(heapBytesByScan(map, other));
             assertThat(map.tombstones(other)).isEqualTo(tombstonesByScan(map, other));
         }

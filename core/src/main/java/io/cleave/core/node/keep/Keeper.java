@@ -10,6 +10,7 @@ import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.protocol.Sweep;
 import io.cleave.core.rewrite.RewritePlan;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.ring.RingItem;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.CompactionState;
 import io.cleave.core.topic.Topic;
@@ -184,7 +185,9 @@ public final class Keeper {
         budget.fitTo(environment.logs().diskUsage(), state.table().logRetention());
         List<Topic> found = new ArrayList<>();
         int[] visited = {0};
-        long through = state.topics.scan(new HashRange(nextHash, Long.MAX_VALUE), 0, (item, stamp) -> {
+        boolean concernsPlain = keeping.concernsPlainTopics();
+        long through = state.topics.skim(new HashRange(nextHash, Long.MAX_VALUE), view -> {
+            RingItem item = concernsPlain ? view.item() : view.ifLookedAfter();
             if (item instanceof Topic topic && !topic.isDeleted() && keeping.concerns(topic)) {
                 found.add(topic);
             }

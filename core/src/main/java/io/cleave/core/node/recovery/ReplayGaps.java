@@ -53,6 +53,7 @@ final class ReplayGaps {
     private void markOutdated(ItemMap held) {
         List<RingItem> undecided = new ArrayList<>();
         held.scan(HashRange.ALL, 0, (item, stamp) -> {
+            pin(item);
             (item.openTransactions().isEmpty() ? outdated : undecided).add(item);
             return true;
         });
@@ -75,7 +76,15 @@ final class ReplayGaps {
 
     static void putIfNewer(ItemMap into, RingItem item, long stamp) {
         if (into.item(item.hash()) == null || into.stampOf(item.hash()) < stamp) {
+            // Both maps have the object now.
+            pin(item);
             into.put(item, stamp);
+        }
+    }
+
+    private static void pin(RingItem item) {
+        if (item instanceof Topic topic) {
+            topic.pin();
         }
     }
 
@@ -95,6 +104,7 @@ final class ReplayGaps {
     /** See {@link LostAppends#skipTo}. */
     Topic skipTo(Topic topic, long offset, long logId) {
         Topic skipped = LostAppends.skipTo(topic, offset, Objects.requireNonNull(lostAt(logId)));
+        skipped.pin();
         outdated.add(skipped);
         return skipped;
     }

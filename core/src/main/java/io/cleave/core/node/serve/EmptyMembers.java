@@ -35,6 +35,7 @@ public final class EmptyMembers {
 
         Leaver(Topic topic) {
             this.topic = topic;
+            topic.pin();
         }
     }
 

@@ -5,6 +5,7 @@ import io.cleave.core.access.TenantPrefixes;
 import io.cleave.core.access.Token;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.topic.ProducerRoom;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicMemory;
 import java.time.Duration;
@@ -12,10 +13,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shares out a node's memory for {@linkplain Topic#crowdHeapBytes crowds of producers}. A topic belongs to a tenant, as {@link
+ * Shares out a node's memory for {@linkplain ProducerRoom#crowdHeapBytes crowds of producers}. A topic belongs to a tenant, as {@link
  * TenantPrefixes} says, or to nobody. A tenant's crowds must leave as much free as they hold, so others always find room.
  *
  * <p>A failover or a neighbour can take that room away at once. So the last of it is the tenant's allowance, which only its own
@@ -37,6 +39,8 @@ public final class ProducerMemory {
 
     /** Tenants that hold little get equal parts of this fraction of the limit. */
     private static final int SMALL_ALLOWANCES = 4;
+
+    private static final int BYTES_OF_A_PRODUCER = 40;
 
     /** No token has this name. */
     private static final String NOBODY = "";
@@ -65,6 +69,8 @@ public final class ProducerMemory {
         }
     }
 
+    final ProducerTrouble trouble = new ProducerTrouble();
+
     private final OwnerState state;
     private final TopicMemory memory;
     private final GrowthRoom growth;
@@ -91,10 +97,11 @@ public final class ProducerMemory {
         this.memory = memory;
     }
 
-    boolean admitsNewcomerTo(Topic topic) {
+    /** For a batch that takes memory for its producer. One that is known already may go on when its tenant's share is used up. */
+    boolean admits(Topic topic, boolean isNewcomer) {
         return state.topicHeapBytes() < memory.producerLimitBytes()
-                && (topic.hasFewProducers() || hasRoomForCrowdOf(topic))
-                && growth.admits(count.prefixes.tenantOf(topic.name()), topic.heapBytesPerProducer());
+                && (!isNewcomer || ProducerRoom.hasFew(topic) || hasRoomForCrowdOf(topic))
+                && growth.admits(count.prefixes.tenantOf(topic.name()), BYTES_OF_A_PRODUCER);
     }
 
     private boolean hasRoomForCrowdOf(Topic topic) {
@@ -108,14 +115,14 @@ public final class ProducerMemory {
         return left > 0;
     }
 
-    /** After a newcomer's first batch has been stored. */
-    void admittedTo(Topic topic) {
-        growth.took(count.prefixes.tenantOf(topic.name()), topic.heapBytesPerProducer());
+    /** After such a batch has been stored. */
+    void admitted(Topic topic, int bytes) {
+        growth.took(count.prefixes.tenantOf(topic.name()), bytes);
     }
 
-    /** @param bytesBefore the topic's {@link Topic#crowdHeapBytes} before the change */
+    /** @param bytesBefore the topic's {@link ProducerRoom#crowdHeapBytes} before the change */
     void changed(Topic topic, int bytesBefore) {
-        int more = topic.crowdHeapBytes() - bytesBefore;
+        int more = ProducerRoom.crowdHeapBytes(topic) - bytesBefore;
         if (more != 0) {
             count.add(topic, more);
             allowances.computeIfPresent(count.tenantOf(topic), (tenant, left) -> left - more);
@@ -123,6 +130,14 @@ public final class ProducerMemory {
                 recount.add(topic, more);
             }
         }
+    }
+
+    /** What an operator should know. */
+    public Stream<String> trouble(long nowNanos) {
+        long held = state.topicHeapBytes();
+        long ofCrowds =
+                count.byTenant.values().stream().mapToLong(Long::longValue).sum();
+        return trouble.describe(held >= memory.limitBytes() / 10 * 9 && ofCrowds >= held / 4, nowNanos);
     }
 
     /** A range has come, with its topics. */
@@ -163,9 +178,9 @@ public final class ProducerMemory {
 
     private void sweepSome(Count counting) {
         int[] work = {0};
-        long through = state.topics.scan(new HashRange(nextHash, Long.MAX_VALUE), 0, (item, stamp) -> {
-            if (item instanceof Topic topic && topic.crowdHeapBytes() > 0) {
-                counting.add(topic, topic.crowdHeapBytes());
+        long through = state.topics.skim(new HashRange(nextHash, Long.MAX_VALUE), view -> {
+            if (view.mayHaveCrowd() && view.item() instanceof Topic topic && ProducerRoom.crowdHeapBytes(topic) > 0) {
+                counting.add(topic, ProducerRoom.crowdHeapBytes(topic));
             }
             return ++work[0] < TOPICS_PER_STEP;
         });

@@ -12,6 +12,7 @@ import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.FeedBatch;
 import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.ProducerRoom;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.TopicTransactions;
@@ -285,17 +286,18 @@ public final class RequestHandler {
         if (doubt != null) {
             return doubt;
         }
-        boolean isNewcomer = instead == null && topic.wouldGainProducer(append);
-        if (isNewcomer && !memory.admitsNewcomerTo(topic)) {
-            instead = Appended.without(Outcome.TOO_MANY_PRODUCERS);
-        }
         if (instead != null) {
-            if (instead.outcome() == Outcome.TOO_MANY_PRODUCERS
-                    && crowdSearches.searchIfDue(
-                            topic.hash(), nowNanos, () -> topic.forgetIdleProducers(nowMillis, nowNanos))) {
-                store.replaceWith(topic);
-            }
             return instead;
+        }
+        boolean isNewcomer = ProducerRoom.wouldGainOne(topic, append);
+        boolean grows = isNewcomer || ProducerRoom.wouldGrowOne(topic, append);
+        if (ProducerRoom.isLacking(topic, append, state.log.formatLevel())) {
+            memory.trouble.topicIsFull(topic, nowNanos);
+            return refuseProducer(topic);
+        }
+        if (grows && !memory.admits(topic, isNewcomer)) {
+            memory.trouble.memoryIsFull(nowNanos);
+            return refuseProducer(topic);
         }
         if (obstacle != Outcome.OK) {
             return Appended.without(obstacle);
@@ -313,13 +315,21 @@ public final class RequestHandler {
         if (transaction != null && topic.openTransactionOf(transaction.producer()) == null) {
             TopicTransactions.begin(topic, transaction, state.log);
         }
-        int crowdBefore = topic.crowdHeapBytes();
+        int crowdBefore = ProducerRoom.crowdHeapBytes(topic);
+        int bytesBefore = grows ? topic.heapBytes() : 0;
         Appended appended = add(append, topic, local);
         memory.changed(topic, crowdBefore);
-        if (isNewcomer) {
-            memory.admittedTo(topic);
+        if (grows) {
+            memory.admitted(topic, topic.heapBytes() - bytesBefore);
         }
         return appended;
+    }
+
+    private Appended refuseProducer(Topic topic) {
+        if (crowdSearches.searchIfDue(topic.hash(), nowNanos, () -> topic.forgetIdleProducers(nowMillis, nowNanos))) {
+            store.replaceWith(topic);
+        }
+        return Appended.without(Outcome.TOO_MANY_PRODUCERS);
     }
 
     /** For a batch that the topic has been found to take. */

@@ -70,6 +70,7 @@ class LogEntryFuzzTest extends FuzzTarget {
         List<byte[]> entries = new ArrayList<>();
         OwnLog log = ListWriter.log(LOG, entries);
         Topic topic = Topic.created("t");
+        topic.pin();
         ItemMap staged = new ItemMap();
         staged.put(topic, 1);
         Stage stage = new Stage(1, HashRange.ALL, staged, log);
@@ -79,6 +80,9 @@ class LogEntryFuzzTest extends FuzzTarget {
         log.end();
         for (int i = 0; i < batches; i++) {
             topic.store(new Append("t", topic.hash(), 5, 0, i, 1, i, ByteBuffer.allocate(1)), log, 0);
+        }
+        for (int producer = 6; producer < batches / 2 + 3; producer++) {
+            topic.store(new Append("t", topic.hash(), producer, 0, 0, 1, 0, ByteBuffer.allocate(1)), log, 0);
         }
         ItemCodec.write(topic, 2, FormatLevel.newest(), log.begin(RecordKind.TOPICS));
         log.end();

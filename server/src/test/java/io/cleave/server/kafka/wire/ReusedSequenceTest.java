@@ -101,11 +101,7 @@ class ReusedSequenceTest {
         sendIn(0, 0, 10, "on");
         sendIn(0, 1, 20, "off");
 
-        Errors error = Errors.forCode(sendIn(1, 0, 30, "on").errorCode());
-
-        assertThat(error).isIn(Errors.NONE, Errors.UNKNOWN_SERVER_ERROR);
-        KnownBug.stillShows(
-                "new-record-called-renumbered", () -> assertThat(error).isEqualTo(Errors.NONE));
+        assertThat(sendIn(1, 0, 30, "on").baseOffset()).isEqualTo(3);
     }
 
     @Test
