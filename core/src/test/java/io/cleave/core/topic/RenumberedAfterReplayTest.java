@@ -14,10 +14,11 @@ class RenumberedAfterReplayTest {
         Topic topic = Topic.created("t");
         topic.applyAppend(new AppendRecord(topic.hash(), 0, 1, 7, 0, 30_000, 11), 8, new RecordPosition(1, 0, 20), 10);
 
-        Appended answer = topic.answerWithoutStoring(
-                new Append(topic.ref(), false, 7, 1, 0, 1, 30, 11, ByteBuffer.allocate(8)));
+        Appended answer =
+                topic.answerWithoutStoring(new Append(topic.ref(), false, 7, 1, 0, 1, 30, 11, ByteBuffer.allocate(8)));
 
         assertThat(answer).isIn(null, Appended.UNPROVABLE_RETRY);
-        KnownBug.stillShows("new-record-called-renumbered", () -> assertThat(answer).isNull());
+        KnownBug.stillShows(
+                "new-record-called-renumbered", () -> assertThat(answer).isNull());
     }
 }
