@@ -82,6 +82,37 @@ A workload must not fail because Cleave has made relays needless, so a random ma
 **A split of a hot partition that Cleave has already divided** takes its busiest piece. At the workload's own pace a piece of an eighth would end eight times sooner, and the faults that follow
 would strike after it. So the pace is scaled with the piece.
 
+**With `at_phase`, the hot targets are looked up once a second.** The first version looked after every commit, and missed the cutover in both of its runs, by 5 and 265 ms, on a host with a load of 200.
+Other targets missed it once in seven on that host. After the change it struck in time in both runs, but the host was calmer, so the cause isn't proved.
+
+### Kestrel's model on one machine
+
+`noisy-hosts.yaml` should be about as bad on `dd0c27e`'s servers as the real run was. Each variant ran once, on an idle machine of 32 cores. The figures are the worst second's p99 in ms.
+
+| variant | from the command on | before it | the split, s |
+| --- | ---: | ---: | ---: |
+| **the real run** | **13,566** | **24,379** | 13.6 |
+| 12 machines, the hot one losing 4 cores of 8; nodes on all cores, 60,000 a second | 96 | 111 | 0.9 |
+| the same, with one core for each node | 1,892 | 5,538 | 1.6 |
+| the same, with nothing withheld | 750 | 2,294 | 1.0 |
+| one core each, 40,000 a second | 1,458 | 1,614 | 1.8 |
+| one core each, 90,000 a second from 1,000 writers | 17,957 | 54,002 | 2.2 |
+| the same, with nothing withheld | 6,849 | 13,042 | 1.0 |
+| 16 machines, the hot one losing 5 cores; one core each, 60,000 a second | 18,612 | 36,962 | 5.4 |
+| **the same at 40,000 a second, which is the file** | **11,141** | **27,656** | 3.5 |
+
+The wrong guess was that the recording alone would do it. A node with cores to spare catches up after each stop, and its p99 is little more than the longest one. It takes an owner that then can't keep up.
+Variants that are overloaded with nothing withheld model something else. The file's own rate wasn't run without the recording, but among 12 machines its p99 was 72 to 99 ms while the hot one was calm.
+The file evicted one healthy node, and the real run three. It differs in that its typical hot append waits about 5 s and not 1 s, and its split is four times quicker. With 1,000 writers and relays, the lab ran out of its 20,000 sockets.
+
+### Faults among slow machines
+
+The first hand-ins that leave slow copies, bound a log's window, serve before rewriting and pack topics were tried with these faults, by a model that hadn't written them.
+The runs had two slow copies, full links, heirs killed in a row, old and empty disks, stock producers and full restarts. All ten kept every promise. Five of them served before rewriting, and two had packed topics.
+In three a fault missed its cutover. The host was too crowded for their waits to mean anything.
+
+On an idle machine, 100 ms on every sync made an owner of 18 MB/s fall behind, to waits of 8.3 s within 10 s. On `dd0c27e` it was 8.1 s. The cause hasn't been looked for.
+
 ## 400 nodes on one machine
 
 A small node had 47 threads and 150 MiB. 400 of them need about 20,000 of Linux's 32,768 default process ids.

@@ -22,3 +22,12 @@ Places are ranked by their share of the slowest 1% less their share of all appen
 
 - Servers that are too old to tell first showed stages of 0 ms, which reads as a measurement. They are blank now.
 - The checker's scripted histories weren't legal tables, so the first test of a failover's phases found none.
+
+## What measuring costs the servers
+
+The aim was under 2% of their CPU. Four nodes took 6,000 appends a second from 100 writers, through relays, with a flight recording of 40 s. Of 4,883 samples of the nodes' and the coordinator's Java code, 84 lay in
+the classes that measure, report and judge stages. That is **1.7%**, in one run, and 24 of those samples are in histograms that `dd0c27e` had already. The kernel's time isn't among the samples, so the share of all CPU is lower.
+The method misses further wake-ups and packets.
+
+Timing couldn't settle it. At 40,000 appends a second on an idle machine, after 22 s of warm-up, `dd0c27e` used 4.92, 5.47 and 4.87 cores, and `7792615f` used 5.45, 5.35 and 5.43.
+The median is 10% higher but within the old range, and that commit has many other changes. It needs longer runs.

@@ -109,6 +109,7 @@ final class EventRunner implements AutoCloseable {
         Optional<Fault> fault = Optional.empty();
         RoleAssignment aimedAt = null;
         RoleAssignment.Hot hot = RoleAssignment.Hot.NONE;
+        long hotFoundAt = 0;
         while (true) {
             long now = LabClock.now();
             TableHistory.View view = stage.history().view();
@@ -116,9 +117,12 @@ final class EventRunner implements AutoCloseable {
             Optional<Split> newest = order.flatMap(asked -> asked.in(view));
             Triggers.Verdict verdict = duty.verdictOn(state.event(), newest, now >= dueAt);
             boolean fire = verdict == Triggers.Verdict.FIRE;
-            // Finding the hot targets takes too long for a phase, which strikes those of the moment before it.
-            if (fire ? fault.isEmpty() : aimAhead) {
+            // Finding the hot targets takes too long for a phase, which strikes those of the second before it. Looking
+            // at
+            // every commit would make the lab late for the cutover, which closely follows the last one of progress.
+            if (fault.isEmpty() ? fire || aimAhead : !fire && now - hotFoundAt > LabClock.SECOND) {
                 hot = hotTargets.find(action, view.table(), keyOf(state), draw);
+                hotFoundAt = now;
             }
             RoleAssignment assignment = RoleAssignment.of(view.table(), newest, hot);
             boolean aimed = fire && fault.isPresent() && assignment.equals(aimedAt);
