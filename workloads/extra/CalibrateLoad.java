@@ -2,7 +2,7 @@ import io.cleave.client.CleaveClient;
 import io.cleave.client.ClientOptions;
 import io.cleave.client.ClientThreads;
 import io.cleave.client.Tail;
-import io.cleave.core.group.GroupIds;
+import io.cleave.core.ring.GroupIds;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.lab.cluster.ClusterSpec;

@@ -8,6 +8,7 @@ import io.cleave.core.group.GroupChange.PutMember;
 import io.cleave.core.group.GroupChange.PutOffset;
 import io.cleave.core.group.roster.Roster;
 import io.cleave.core.ordering.ChangeRecord;
+import io.cleave.core.ring.GroupIds;
 import io.cleave.core.ring.ItemFlags;
 import io.cleave.core.ring.RingItem;
 import io.cleave.core.ring.TransactionRef;

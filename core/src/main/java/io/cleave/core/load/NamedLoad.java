@@ -1,6 +1,6 @@
 package io.cleave.core.load;
 
-import io.cleave.core.group.GroupIds;
+import io.cleave.core.ring.GroupIds;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TransactionalIds;
 import java.util.Comparator;

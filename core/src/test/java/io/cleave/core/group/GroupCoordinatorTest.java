@@ -17,6 +17,7 @@ import io.cleave.core.group.GroupRequest.Sender;
 import io.cleave.core.group.GroupResponse.Joined;
 import io.cleave.core.item.ItemCodec;
 import io.cleave.core.item.ItemMap;
+import io.cleave.core.ring.GroupIds;
 import io.cleave.core.table.FormatLevel;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;

@@ -1,10 +1,10 @@
 package io.cleave.core.sim;
 
-import io.cleave.core.group.GroupIds;
 import io.cleave.core.group.OffsetKey;
 import io.cleave.core.group.Survey;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
+import io.cleave.core.ring.GroupIds;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TopicId;
 import io.cleave.core.ring.TopicNames;

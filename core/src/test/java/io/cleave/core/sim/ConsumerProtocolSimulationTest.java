@@ -3,10 +3,10 @@ package io.cleave.core.sim;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 
-import io.cleave.core.group.GroupIds;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.group.GroupResponse.ConsumerDescription;
 import io.cleave.core.group.GroupState;
+import io.cleave.core.ring.GroupIds;
 import io.cleave.core.table.FormatLevel;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -4,11 +4,11 @@ import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 
 import io.cleave.core.group.GroupError;
-import io.cleave.core.group.GroupIds;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.group.OffsetKey;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.protocol.TopicOrder;
+import io.cleave.core.ring.GroupIds;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.sim.StockConnection.Answer;
 import io.cleave.core.table.Table;

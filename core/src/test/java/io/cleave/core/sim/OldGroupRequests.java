@@ -4,9 +4,9 @@ import static io.cleave.core.sim.World.MS;
 
 import io.cleave.core.group.CommittedOffset;
 import io.cleave.core.group.GroupError;
-import io.cleave.core.group.GroupIds;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.group.GroupRequest.Sender;
+import io.cleave.core.ring.GroupIds;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
 import java.util.ArrayList;

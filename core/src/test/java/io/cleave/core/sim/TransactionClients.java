@@ -2,11 +2,11 @@ package io.cleave.core.sim;
 
 import io.cleave.core.group.CommittedOffset;
 import io.cleave.core.group.GroupError;
-import io.cleave.core.group.GroupIds;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.group.GroupResponse;
 import io.cleave.core.group.OffsetKey;
 import io.cleave.core.node.state.Broker;
+import io.cleave.core.ring.GroupIds;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.topic.Outcome;

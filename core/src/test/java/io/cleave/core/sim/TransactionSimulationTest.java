@@ -4,8 +4,8 @@ import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 
 import io.cleave.core.coordinator.request.OperatorRequest;
-import io.cleave.core.group.GroupIds;
 import io.cleave.core.protocol.Transacted;
+import io.cleave.core.ring.GroupIds;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.ring.TransactionalIds;
 import io.cleave.core.table.Partition;

@@ -5,9 +5,9 @@ import static io.cleave.core.sim.World.SECOND;
 
 import io.cleave.core.group.ClientsChange;
 import io.cleave.core.group.GroupError;
-import io.cleave.core.group.GroupIds;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.node.state.Broker;
+import io.cleave.core.ring.GroupIds;
 import io.cleave.core.ring.Participant;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.ProducerTransaction;

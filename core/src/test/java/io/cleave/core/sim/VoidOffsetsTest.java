@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.group.CommittedOffset;
 import io.cleave.core.group.GroupError;
-import io.cleave.core.group.GroupIds;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.group.GroupResponse;
 import io.cleave.core.group.OffsetKey;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
+import io.cleave.core.ring.GroupIds;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.TopicAction;

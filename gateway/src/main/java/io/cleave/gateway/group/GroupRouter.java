@@ -1,8 +1,8 @@
 package io.cleave.gateway.group;
 
-import io.cleave.core.group.GroupIds;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.ring.Address;
+import io.cleave.core.ring.GroupIds;
 import io.cleave.gateway.forward.Call;
 import io.cleave.gateway.forward.Forwarder;
 import io.cleave.gateway.forward.RawMessage;

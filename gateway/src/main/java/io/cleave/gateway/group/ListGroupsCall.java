@@ -2,7 +2,7 @@ package io.cleave.gateway.group;
 
 import io.cleave.client.internal.read.Page;
 import io.cleave.common.RangeTags;
-import io.cleave.core.group.GroupIds;
+import io.cleave.core.ring.GroupIds;
 import io.cleave.core.ring.Ring;
 import io.cleave.gateway.forward.RawMessage;
 import java.util.List;

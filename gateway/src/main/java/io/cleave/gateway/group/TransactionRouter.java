@@ -1,6 +1,6 @@
 package io.cleave.gateway.group;
 
-import io.cleave.core.group.GroupIds;
+import io.cleave.core.ring.GroupIds;
 import io.cleave.core.ring.TransactionalIds;
 import io.cleave.gateway.forward.Forwarder;
 import io.cleave.gateway.forward.RawMessage;

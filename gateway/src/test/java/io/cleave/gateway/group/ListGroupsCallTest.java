@@ -3,7 +3,7 @@ package io.cleave.gateway.group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.common.RangeTags;
-import io.cleave.core.group.GroupIds;
+import io.cleave.core.ring.GroupIds;
 import io.cleave.core.ring.HashRange;
 import io.cleave.gateway.forward.RawMessage;
 import io.cleave.gateway.produce.ModelOwners;

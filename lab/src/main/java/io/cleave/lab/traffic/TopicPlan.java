@@ -1,6 +1,6 @@
 package io.cleave.lab.traffic;
 
-import io.cleave.core.group.GroupIds;
+import io.cleave.core.ring.GroupIds;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.table.Partition;

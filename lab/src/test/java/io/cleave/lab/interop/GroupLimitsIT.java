@@ -3,7 +3,7 @@ package io.cleave.lab.interop;
 import static io.cleave.lab.interop.GroupWire.offset;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cleave.core.group.GroupIds;
+import io.cleave.core.ring.GroupIds;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.lab.interop.GroupWire.Member;

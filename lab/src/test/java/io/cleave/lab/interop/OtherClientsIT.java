@@ -3,7 +3,7 @@ package io.cleave.lab.interop;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.cleave.core.group.GroupIds;
+import io.cleave.core.ring.GroupIds;
 import io.cleave.core.ring.HashRange;
 import io.cleave.lab.Needs;
 import io.cleave.lab.cluster.ClusterSpec;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
-import io.cleave.core.group.GroupIds;
 import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.ring.Address;
+import io.cleave.core.ring.GroupIds;
 import io.cleave.core.ring.HashRange;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;

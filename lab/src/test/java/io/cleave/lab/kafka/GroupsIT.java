@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.cleave.client.CleaveClient;
-import io.cleave.core.group.GroupIds;
+import io.cleave.core.ring.GroupIds;
 import io.cleave.core.ring.HashRange;
 import io.cleave.lab.Needs;
 import io.cleave.lab.cluster.ClusterSpec;

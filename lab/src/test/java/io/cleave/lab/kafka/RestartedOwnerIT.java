@@ -6,8 +6,8 @@ import static io.cleave.lab.kafka.Calls.connect;
 import static io.cleave.lab.kafka.Calls.sendLate;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cleave.core.group.GroupIds;
 import io.cleave.core.ring.Address;
+import io.cleave.core.ring.GroupIds;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.TopicNames;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package io.cleave.server.listing;
 
-import io.cleave.core.group.GroupIds;
 import io.cleave.core.group.GroupList;
 import io.cleave.core.group.GroupResponse.Summary;
 import io.cleave.core.protocol.Directory;
+import io.cleave.core.ring.GroupIds;
 import io.cleave.core.ring.HashRange;
 import java.util.ArrayList;
 import java.util.HashSet;

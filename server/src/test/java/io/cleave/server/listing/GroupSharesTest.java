@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.Clock;
-import io.cleave.core.group.GroupIds;
 import io.cleave.core.group.GroupList;
 import io.cleave.core.group.GroupResponse.Summary;
 import io.cleave.core.group.GroupState;
@@ -12,6 +11,7 @@ import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.listing.GroupListDuty;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.ring.Address;
+import io.cleave.core.ring.GroupIds;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;

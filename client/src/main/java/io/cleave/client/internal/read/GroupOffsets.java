@@ -2,7 +2,7 @@ package io.cleave.client.internal.read;
 
 import io.cleave.client.CleaveException;
 import io.cleave.client.TopicPartition;
-import io.cleave.core.group.GroupIds;
+import io.cleave.core.ring.GroupIds;
 import io.cleave.core.ring.PartitionRef;
 import java.util.HashMap;
 import java.util.List;

@@ -58,7 +58,7 @@ public final class Replay {
     private final Set<Adoption> adoptions = new HashSet<>();
     private final Set<Transfer> transfers = new HashSet<>();
     private final List<HashRange> rewound = new ArrayList<>();
-    private final long[] upcoming = new long[64];
+    private final TopicsAhead ahead = new TopicsAhead();
     private ReplayGaps gaps = new ReplayGaps();
     private ReplayBases bases = new ReplayBases();
     private boolean hasAllTransfers;
@@ -139,27 +139,13 @@ public final class Replay {
         topics.raiseFormatLevel(header.formatLevel());
         hasMetFirstLevel |= header.formatLevel() < FormatLevel.SECOND;
         while (in.remaining() > 0) {
-            for (int left = prefetchNext(new ByteReader(bytes, in.position(), bytes.length)); left > 0; left--) {
+            for (int left = ahead.prefetch(bytes, in.position(), topics); left > 0; left--) {
                 RecordPosition position = new RecordPosition(logId, entry, in.position());
                 apply(in.slice(in.int32()), position, header);
             }
             topics.packIdle();
         }
         limit.enforce(topics);
-    }
-
-    /** Brings the topics of the next few records into the CPU's cache, and returns how many records it has looked at. */
-    private int prefetchNext(ByteReader in) {
-        int records = 0;
-        int appends = 0;
-        for (; records < upcoming.length && in.remaining() > 0; records++) {
-            ByteReader record = in.slice(in.int32());
-            if (RecordKind.read(record) == RecordKind.APPEND) {
-                upcoming[appends++] = record.int64();
-            }
-        }
-        topics.prefetch(upcoming, appends);
-        return records;
     }
 
     /**

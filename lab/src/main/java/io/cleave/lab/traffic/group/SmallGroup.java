@@ -1,7 +1,7 @@
 package io.cleave.lab.traffic.group;
 
 import io.cleave.common.CustomRequest;
-import io.cleave.core.group.GroupIds;
+import io.cleave.core.ring.GroupIds;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;

@@ -1,8 +1,8 @@
 package io.cleave.server.kafka.group;
 
 import io.cleave.core.access.Permission;
-import io.cleave.core.group.GroupIds;
 import io.cleave.core.ring.Address;
+import io.cleave.core.ring.GroupIds;
 import io.cleave.core.ring.TransactionalIds;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Member;

@@ -1,8 +1,8 @@
 package io.cleave.server.kafka.transaction;
 
 import io.cleave.core.access.Permission;
-import io.cleave.core.group.GroupIds;
 import io.cleave.core.group.OffsetKey;
+import io.cleave.core.ring.GroupIds;
 import io.cleave.core.ring.Participant;
 import io.cleave.core.ring.TopicId;
 import io.cleave.core.ring.TopicNames;

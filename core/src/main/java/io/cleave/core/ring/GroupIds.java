@@ -1,6 +1,4 @@
-package io.cleave.core.group;
-
-import io.cleave.core.ring.ItemKeys;
+package io.cleave.core.ring;
 
 /** Which ids a consumer group may have, and where each lies on the ring. */
 public final class GroupIds {
