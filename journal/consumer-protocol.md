@@ -36,6 +36,8 @@ The second is a clock deciding whether. The other choice was to wait for the reb
 
 - Somebody who didn't write it must try to break it on real processes, under load and faults, with security on.
 - While nodes of dd0c27e may run beside it, a gateway must refuse both requests itself if the group's node doesn't know them. Such a node hangs up, and Java's admin client asks for this description of every group, so an upgrade would break its describing of classic groups.
+- Its safeguards must be taken out in turn, to see that the simulation notices. That has passed 320 seeds since its last finding, and not yet a thousand.
+- `TenantsIT` must run with it on. Its cases are written, and are skipped until then. No real client has yet used a static member, `range`, an unlisted family's pattern, or librdkafka's description.
 - A script must compare its answers with Kafka's in the oracle.
-- A large group must be timed through a split, and so must the lists for patterns among millions of topics. Each is a scan by every owner, and no quota counts it.
+- A large group must be timed through a split, and so must the lists for patterns among millions of topics. Each is a scan by every owner, and no quota counts it. The limit of 25,000 topics is calculated; a test has assigned 30,000 without offsets.
 - The manual's pages on groups and on the protocol, and the README's limit, must be rewritten.
