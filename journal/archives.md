@@ -74,13 +74,11 @@ The cause of the bursts isn't established. Not tried: reading many topics' tails
 
 Until a topic is kept, a node sends no report, expiry makes no commit, and no rewrite can begin. `ReclaimSimulationTest` counts the reports and the commits over ten retentions. Each append makes one comparison of its topic's settings.
 
-## Two bounds that rare seeds pass
+## Rare seeds
 
-Neither loses a record. Both tests' bounds were left as they are.
-
-- `ErasureSimulationTest#faults*` served a record up to 0.9 s beyond its bound in 2 of 100 seeds. In the one that was read, the rewrite that secures the topic had failed in bad weather. Until it succeeds, the topic is neither counted nor left to expiry.
-  Closer marks of age changed nothing. Counting from the moment that a topic must be kept should mend it.
-- `KeptSimulationTest` waits 90 s for the last tombstones to go. One seed of 300 needed 104 s at one commit, with passes that read a batch at a time. The wait before it excuses such round trips, and this one doesn't.
+- `ErasureSimulationTest#faults*` fails for 2 of 100 seeds, through [an open bug](bugs/unsecured-topic-outlasts-retention.md).
+- `KeptSimulationTest` waits 90 s for the last tombstones to go. One seed of 300 needed 104 s at one commit, with passes that read a batch at a time. The wait before it excuses such round trips, and this one doesn't. The bound was left as it is.
+- `LossSimulationTest#restoresLosses*` failed for a seed in which `OtherCopies` read beyond the end of a log that a restore had cut short. The model took that for an error, where the real log says that the entry is lost. The seed passes with that answer, which the model now gives.
 
 ## A million compacted topics
 

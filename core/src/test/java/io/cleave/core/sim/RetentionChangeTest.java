@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cleave.core.coordinator.request.OperatorAnswer;
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.coordinator.request.OperatorRequest.SetRetention;
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Gossip;
@@ -128,6 +129,27 @@ class RetentionChangeTest {
             append(s);
             s.cluster.fakeLogs().expiry.start(s.cluster, Duration.ofSeconds(1));
             assertThat(startAfter(15, s)).isZero();
+        });
+    }
+
+    @Test
+    void aTopicThatCannotBeSecuredStillLosesItsOldRecords() {
+        Scenario.idle(0, null, ClusterShape.plain(), s -> {
+            FakeLogs logs = s.cluster.fakeLogs();
+            logs.expiry.start(s.cluster, Duration.ofSeconds(6));
+            // Enough for a node of the index, which securing must read.
+            int records = 40;
+            IntStream.range(0, records).forEach(record -> append(s));
+            s.world.runFor(2 * SECOND);
+            logs.unreadable.add(s.partitionOf(TOPIC.topic()).owner().logId());
+            s.ask(new OperatorRequest.AddFamily(new Family("an-hour-", false), 8000L, null, false, "operator"));
+            long start = startAfter(30, s);
+            logs.unreadable.clear();
+
+            KnownBug.stillShows(
+                    "unsecured-topic-outlasts-retention",
+                    () -> assertThat(start).isEqualTo(records));
+            assertThat(startAfter(20, s)).isEqualTo(records);
         });
     }
 
