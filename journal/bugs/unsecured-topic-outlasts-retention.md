@@ -7,7 +7,7 @@ Status: open.
 **How it showed.** With a retention of 40 s, a record was still served up to 0.9 s after the test's bound, which allows three eighths more and the changes of owner.
 
 **Cause.** A topic that has just become kept takes its records' ages from the logs, but only when the rewrite that secures it publishes. Until then its owner doesn't count them, and no round releases its logs.
-One failed read fails that whole rewrite. In both seeds it failed again and again in bad weather, for 19 and 37 s. So the delay has no bound of its own, and lasts as long as the reads fail. Nothing is lost, and the status names the topic.
+One failed read fails that whole rewrite. In both seeds it failed again and again in bad weather, for 19 and 37 s. A round that leaves the unreadable log out can end that after 10 s, as it does in the test below. Nothing is lost, and the status names the topic.
 
 **Tried.** Closer marks of age changed nothing.
 

@@ -139,16 +139,18 @@ class RetentionChangeTest {
             logs.expiry.start(s.cluster, Duration.ofSeconds(6));
             // Enough for a node of the index, which securing must read.
             int records = 40;
-            IntStream.range(0, records).forEach(record -> append(s));
-            s.world.runFor(2 * SECOND);
+            for (int record = 0; record < records; record++) {
+                append(s);
+                s.world.runFor(SECOND / 15);
+            }
             logs.unreadable.add(s.partitionOf(TOPIC.topic()).owner().logId());
             s.ask(new OperatorRequest.AddFamily(new Family("an-hour-", false), 8000L, null, false, "operator"));
-            long start = startAfter(30, s);
+            long start = startAfter(12, s);
             logs.unreadable.clear();
 
             KnownBug.stillShows(
                     "unsecured-topic-outlasts-retention",
-                    () -> assertThat(start).isEqualTo(records));
+                    () -> assertThat(start).isPositive());
             assertThat(startAfter(20, s)).isEqualTo(records);
         });
     }
