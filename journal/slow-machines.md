@@ -59,6 +59,26 @@ or the relays that were never replaced would collect everybody.
 A frozen relay can't pass that advice on. [Shorter timeouts were once tried](relays.md#what-we-had-wrong), and sent a thousand clients to the owner whenever all relays were slow together. So the client now compares too:
 it asks the silent relay for a sign of life, then the next one, and leaves only if the next has answered. In `SlowOwnerTest`'s model the worst wait fell from 600 ms to 107, and relays that all stall for 500 ms are kept.
 
+## On real processes
+
+`workloads/extra/slow-helpers.yaml` ran with `--setting relay.above=10000` on one machine of 32 cores, alternately on dd0c27e with only the lab's new faults and on `7d13216a7`. `WhoWaits.java` gave the figures. Every run kept every promise.
+Each row has one kind of fault, so it shows one mechanism, but the newer commit also has other changes. **The host withheld much of the CPU in the first pair and some in the second old run,** so go by the later runs.
+
+| hot partition's p50, p99 and worst wait, ms | old 1 | new 1 | old 2 | new 2 | old 3 | new 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| seconds that the cores waited for the host | 1,460 | 629 | 256 | 8 | 5 | 5 |
+| no fault | 186, 409, 629 | 7, 29, 46 | 5, 13, 21 | 5, 11, 22 | 4, 9, 16 | 5, 10, 19 |
+| a relay runs half of the time | 266, 664, 1,042 | 34, 91, 147 | 11, 51, 90 | 5, 11, 53 | 4, 40, 59 | 4, 10, 53 |
+| two copies' syncs take 100 ms more, both at once | 613, 1,513, 2,259 | 11, 342, 515 | 350, 591, 787 | 5, 327, 453 | 279, 494, 761 | 5, 264, 366 |
+| the same, 2 s apart | 740, 2,048, 2,887 | 37, 107, 166 | 255, 586, 794 | 5, 10, 15 | 241, 544, 801 | 4, 10, 20 |
+| a relay is paused for 700 ms | 198, 811, 1,019 | 17, 42, 138 | 5, 448, 625 | 5, 17, 139 | 5, 175, 612 | 5, 11, 129 |
+| the servers' cores | 6.3 | 7.0 | 5.5 | 6.1 | 4.8 | 6.0 |
+
+Two slow copies at once still cost up to half a second, because leaving them takes two spells and three writes to the store. That is not the few round trips that we aimed for.
+
+**The servers used 10 to 25% more CPU, and these runs don't say why.** The old log wrote far fewer and larger entries for a third of the time, while it waited for its slow copies, which may be all of it.
+So they don't show that measuring costs under 2%. That needs runs without faults. `AppendCostIT`'s limits on wake-ups, system calls and allocation still hold.
+
 ## Questions about the ring
 
 Each question had a connection of its own, and a late append raises one every few hundred milliseconds. The connections are now kept for 10 s, so 20 doubts in 8 s take one connection instead of 20 (`RingFinderTest`).

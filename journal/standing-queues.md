@@ -66,3 +66,9 @@ A topic with a full batch waiting may now have all five of its batches under way
 | 100 ms away | 25,640, 1,735 ms | 56,543, 247 ms |
 
 This doesn't show that the writer's own machine had no part in the ramp.
+
+## What hasn't been measured
+
+**No run on real processes compares this with dd0c27e yet.** `short-link.yaml` produced no report on the idle machine, with either commit, and we didn't find out why. The only real runs are the single ones above, on a busy machine.
+In the last of them, 5 to 10 s into the shortfall, the median writer's worst wait was 2,451 ms and the highest 3,051. The node's other topics had a median of 183 ms and the hot ones 1,262.
+Run it alternately with dd0c27e, and then with each side's client against the other's servers, to time the client's and the node's changes alone. `slow-owner.yaml` can't meet its limits until [load is shed](shedding-load.md).
