@@ -1,0 +1,38 @@
+# Independent checks of transactions, hidden moves and the upgrade
+
+**The problem.** Transactions were to be turned on, and former owners had begun to pass stock producers' appends on. Each needed a check on real processes by a model that hadn't written it,
+with its own record of what clients sent and got. [A patch](patches/independent-checks.patch) has the scripts, which need root and aren't part of the build. Each says at its top how to run it.
+
+Every cluster had four nodes in network namespaces of their own, three of them with the store and a coordinator. The machine was shared, at loads of 30 to 200, so no wait here is a measurement of speed.
+Faults were kills, SIGTERM, pauses, cuts in one or both directions, packet loss, old disks, full restarts, and strikes at one end of a move within 0.3 s of its order.
+
+## Transactions
+
+`transactions` runs 16 producers that send raw requests in both protocols, directly and through a gateway. They are fenced, race their successors, outlast their timeouts, and send late batches, offsets and commits.
+kafkajs and librdkafka write and read beside them, and raw readers start at random offsets. The topics are kept, compacted, expiring, trimmed, and deleted again and again.
+
+| commit | settings | transactions | ring changes | full restarts | result |
+| --- | --- | ---: | ---: | ---: | --- |
+| 932a811c | `seed=1`, old protocol only | 2,900 | 176 | 1 | kafkajs [read 346 aborted records and skipped committed ones](bugs/kafkajs-reads-aborted-records.md). |
+| 932a811c | `seed=2` | 8,400 | 116 | 2 | The same, and one finding that was the check's own. |
+| 13327a82 | `seed=3 every=.5 gossip=1s` | 7,700 | 221 | 4 | The same, and nothing else. |
+| 13327a82 | `seed=4 retention=604800` | 9,300 | 102 | 2 | The same, and nothing else. |
+| 0eb26e8f, with the fix | `seed=5` | 7,400 | 84 | 2 | Every promise held. |
+
+The check's own finding was a new batch that the script sent 16 ms after its commit had been confirmed, in the old epoch. It reached the partition before the marker, and so joined the committed transaction.
+No client sends that, since it commits only once its batches are answered. The script now sends such batches after aborts, where the danger is that they join the next transaction, and does so more often.
+
+The checker noticed all 13 faults that were planted in the last record. Java's producer, TLS, zones and restores weren't covered, but `lab/episodes.sh transactions` has them.
+
+## Partitions that keep moving
+
+`moves` runs 18 producers: Java's, librdkafka's, kafka-python's, kafkajs's and Sarama's, with defaults and with `acks=0`, most also with `acks=1`, and raw ones that behave as kafka-go is said to. A group of each real client reads.
+The checker noticed all 25 faults that were planted in one record.
+
+| commit | settings | ring changes | result |
+| --- | --- | ---: | --- |
+| 932a811c, before passing on | no faults | 32 | Each direct producer with `acks=0` lost 20 to 62 records, two producers reordered, and kafka-python had 14 sends fail. |
+| b3f48f53 | `every=.3 refresh=1500` | 182 | Nothing was lost, repeated, reordered, refused or rebalanced. |
+| b3f48f53 | `every=.5 gossip=2s refresh=4000` | 103 | The same. A raw producer whose own connections race each other is excused from order. |
+| b3f48f53 | 13 faults | 127 | No acknowledged record was lost or misplaced, idempotent producers were exact, and no group skipped. The others repeated and reordered records, and those with `acks=0` lost up to 13%. |
+
