@@ -72,3 +72,18 @@ The check is stricter than the product: an entry that stays open for over a seco
 - They no longer pass through a home, so they say nothing of homes. That includes the Metadata request with 500,000 tags in `odd-requests`. `HomeNodeIT` and the clients' own tests cover homes.
 - A home is a right answer for a client that keeps one id. **One that asks for metadata under one id and appends under another is refused for as long as its home isn't the owner,** since a home serves only the ids that were sent to it.
   The rig of `kept` did that, with a new id for each request. It takes a client that names no software, and no supported client is known to change its id.
+
+## Changes that came with format level 7
+
+A model that wrote none of these read them, up to f111fd14 and with the packed topics.
+
+| check | verdict |
+| --- | --- |
+| `ci/transactions.yaml` | Its traffic went from 12 to 30 s while its floor stayed at 700 transactions, which fell from 84% of those due to 35%. Mended: the floor is 1,670. |
+| `NewLeadersTest` | Narrower. The case in which a new owner would refuse the first batches went with its safeguard, which mattered beside nodes of dd0c27e. |
+| `CrowdedTopicIT` | Narrower. The case of a forgotten producer's old records was pinned to level 6. |
+| `HomeNodeIT`, `SlowOwnerTest`, `ExactCopiers` | Stricter: no client is excused in a move, a frozen relay is left sooner, and the whole original is read. |
+| `TopicLimitTest`, `ProducerMemoryTest` | The same limits in bytes, with counts that follow the smaller topics and producers. |
+| `LateTransactionScript` | It poses as librdkafka 1.9, since 2.0 now gets a new epoch after each abort. `AbortFault` plays both. |
+| `StockJavaIT`, `TopicAdminIT` | They demand the refusal of too long a timeout, where they demanded that of any transaction. |
+| `FakeLog.lostToRestore` | It follows `EntryReader`, and only in searches. |

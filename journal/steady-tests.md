@@ -99,3 +99,16 @@ With seed 2 the retention is 15 s, and one passing run had 2 of 130,000 records 
 `ci/stalled-coordinator.yaml` failed once, at a load of 87 with 10% of the CPU time stolen, and with a lower priority than a full build beside it. The coordinator committed the cutover, and the adoption 225 ms later.
 The lab's pause landed 73 ms after that had been drawn up. Every promise held. This is the race that is listed under "What was left", and it is the first time that it was seen to be lost.
 Four workloads have it: `stalled-coordinator`, `node-loss`, `bookie-loss` and `store-pause`. They are unchanged. A hand-over that is quicker than today's will need a way to hold the phase open until the fault has landed.
+
+## Each class's record
+
+A class that isn't named here passed every time that it ran. The first build was ended after six of its classes, and the second ran all 100.
+
+| commit | the machine | failed | cause |
+| --- | --- | --- | --- |
+| 2fe91554 | load 220, from other work | `FaultReportsIT` | The product: [a small heap ran out](bugs/small-heap-has-no-room-for-its-limit.md). |
+| | | `FullDisksIT.oneNewNodeMakesRoomOnFullDisks` | Starvation. No disk was full yet, reading 239 bytes from memory took 1.3 s, and two nodes were evicted as silent. One failover took 6 s, and the test's client waits for 5. It is unchanged. |
+| | | `WorkloadsIT`, the consumer group | The test: its kill fell after the traffic. |
+| 932a811c, six classes | load 87 | `WorkloadsIT`, the stalled coordinator | The test: its pause missed the cutover. |
+| f111fd14 | alone | `FirstStepsIT` | Not chance: the archive had grown past 70 MB. |
+| | | `DashboardIT` | A new query, `cleave_node_slow`, drew nothing. |
