@@ -18,11 +18,12 @@ kafkajs and librdkafka write and read beside them, and raw readers start at rand
 | 13327a82 | `seed=3 every=.5 gossip=1s` | 7,700 | 221 | 4 | The same, and nothing else. |
 | 13327a82 | `seed=4 retention=604800` | 9,300 | 102 | 2 | The same, and nothing else. |
 | 0eb26e8f, with the fix | `seed=5` | 7,400 | 84 | 2 | Every promise held. |
+| 2db954a8, with packed topics | `seed=6 many=100000 retention=604800` | 2,000 | 58 | 2 | Every promise held, and Cleave's client read back all 211,831 records of the 100,000 further topics. |
 
 The check's own finding was a new batch that the script sent 16 ms after its commit had been confirmed, in the old epoch. It reached the partition before the marker, and so joined the committed transaction.
 No client sends that, since it commits only once its batches are answered. The script now sends such batches after aborts, where the danger is that they join the next transaction, and does so more often.
 
-The checker noticed all 13 faults that were planted in the last record. Java's producer, TLS, zones and restores weren't covered, but `lab/episodes.sh transactions` has them.
+The checker noticed all 13 faults that were planted in the record of seed 5. Java's producer, TLS, zones and restores weren't covered, but `lab/episodes.sh transactions` has them.
 
 ## Partitions that keep moving
 
@@ -35,4 +36,18 @@ The checker noticed all 25 faults that were planted in one record.
 | b3f48f53 | `every=.3 refresh=1500` | 182 | Nothing was lost, repeated, reordered, refused or rebalanced. |
 | b3f48f53 | `every=.5 gossip=2s refresh=4000` | 103 | The same. A raw producer whose own connections race each other is excused from order. |
 | b3f48f53 | 13 faults | 127 | No acknowledged record was lost or misplaced, idempotent producers were exact, and no group skipped. The others repeated and reordered records, and those with `acks=0` lost up to 13%. |
+| f111fd14 | `faults=roll every=2`: six SIGTERMs, each once the status was healthy | 47 | Java, librdkafka and kafkajs lost, repeated and reordered nothing. **Sarama's default producer stored one record twice in two of the stops**, and with `acks=0` it lost one. kafka-python had one send fail. |
+| f111fd14 | `faults=term`, at a load of 230 | 27 | No acknowledged record was lost. The script stopped a second store member while the first was still starting, so this was an outage of 20 s, and no rolling restart. That is why `roll` exists. |
 
+Sarama's repeats came 8 s after the signal, which is when a stopping node exits. So its home probably ends with a request begun, but that isn't proved. The raw producers with `acks=0` lost one record for each restart.
+That is probably their first write on a connection that the stopped node had closed, since they never read from it.
+
+## The upgrade from dd0c27e
+
+`moves old=...` upgraded four nodes to f111fd14 one at a time through 44 ring changes, raised the level to 7, and restarted everything. No acknowledged record was lost or misplaced, and no group skipped or read again.
+Until the last node had been upgraded, producers without idempotence fared as on dd0c27e: those with `acks=0` lost up to 67 records, and two reordered. librdkafka's default producer kept its order.
+
+## The consumer protocol
+
+`members` ran once on 2a3e26bb1, with five of Java's consumers, 17 faults of which three were full restarts, and about 100 ring changes. No partition had two holders, all 3,574 records were read exactly once, and in the half without
+changes to the group no partition changed hands. The run plants four faults in its own record, and noticed them. But partitions changed hands only 20 times, and librdkafka, static members and stale commits weren't tried. That is too little to turn it on.

@@ -1,7 +1,7 @@
 package io.cleave.core.ring;
 
 /**
- * The sixteen bits that say which optional parts a stored {@link RingItem} has. No bit has two meanings. {@code
+ * The sixteen bits that say which optional parts a stored {@link RingItem} has. No bit has two meanings in one header. {@code
  * docs/internals/formats.md} lists those that are set aside for later features.
  */
 public final class ItemFlags {
@@ -26,6 +26,9 @@ public final class ItemFlags {
     /** A topic with settings, or with a start that has been moved. */
     public static final int HAS_SETTINGS = 0x0040;
 
+    /** A topic whose producers are stored in blocks. Only the long header can have it. */
+    public static final int HAS_CROWD = 0x0080;
+
     /** An item with a record of who has lately asked for changes to it. */
     public static final int HAS_CHANGES = 0x0100;
 
@@ -34,6 +37,9 @@ public final class ItemFlags {
 
     /** One of several partitions that knows how many its topic has. */
     public static final int HAS_COUNT = 0x0400;
+
+    /** A group whose members speak the consumer protocol. */
+    public static final int HAS_ROSTER = 0x0800;
 
     /** A topic that a carrier writes to. */
     public static final int HAS_MARKS = 0x1000;

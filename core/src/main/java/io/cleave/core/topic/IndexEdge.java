@@ -39,7 +39,20 @@ final class IndexEdge {
     IndexEdge(ByteReader in) {
         lastLog = in.varint();
         unfolded = in.int8();
-        pointers = ByteWriter.continuing(in.sized());
+        int length = in.count();
+        // It is usually read in order to take one more pointer.
+        int room = length + LONG_POINTER_BYTES;
+        pointers = new ByteWriter(length <= SMALL_BYTES ? Math.min(room, SMALL_BYTES) : room);
+        in.copyTo(pointers, length);
+    }
+
+    /** Passes over a stored one, and returns its {@link #packedBytes}. */
+    static int skip(ByteReader in) {
+        in.skipVarints(1);
+        in.skip(1);
+        int length = in.count();
+        in.skip(length);
+        return length;
     }
 
     void writeTo(ByteWriter out) {
@@ -50,8 +63,8 @@ final class IndexEdge {
         return pointers.capacity();
     }
 
-    int touch() {
-        return pointers.touch();
+    int packedBytes() {
+        return pointers.size();
     }
 
     byte[] copyOfPointers() {

@@ -8,6 +8,7 @@ import io.cleave.core.table.FormatLevel;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Every batch here is stamped as it is sent, as kafkajs's retries are. */
@@ -39,6 +40,27 @@ class PushedOutTest {
     }
 
     @Test
+    void ofACrowdThatIsLargerThanItsTracesTheLatestWritersKeepTheirs() {
+        long first = ProducerIds.issuedAt(now, 0);
+        long began = now;
+        topic.end = 3;
+        for (long id = first; id < first + 100_000; id++) {
+            TopicProducers.noteWrite(topic, new AppendRecord(topic.hash(), 0, 3, id, 0, now, 11, 0), now, now / 1000);
+            now++;
+        }
+        forgetIdle();
+        now += Append.SURELY_REMEMBERED.plusMinutes(2).toMillis();
+        assertThat(forgetIdle()).isTrue();
+
+        for (long latest : List.of(first + 41_000, first + 99_999)) {
+            assertThat(topic.isOldButNext(batch(latest, 0, 3, began), now)).isTrue();
+            assertThat(topic.doubtAfterACrowd(batch(latest, 0, 3, began).resuming(), now))
+                    .isNull();
+        }
+        assertThat(topic.doubtAfterACrowd(batch(first, 0, 3, began), now)).isEqualTo(Appended.UNPROVABLE_RETRY);
+    }
+
+    @Test
     void theTracesGoAfterADay() {
         long producer = forgetCrowd();
         now += Duration.ofDays(1).toMillis();
@@ -51,9 +73,10 @@ class PushedOutTest {
     /** Each writes three records. Returns the first one's id, and leaves the topic as an heir would read it. */
     private long forgetCrowd() {
         long first = ProducerIds.issuedAt(now, 0);
+        topic.end = 3;
         for (long id = first; id < first + CROWD; id++) {
             AppendRecord record = new AppendRecord(topic.hash(), 0, 3, id, 0, now, 11, 0);
-            TopicProducers.writerOf(topic, record).wrote(record, now / 1000);
+            TopicProducers.noteWrite(topic, record, now, now / 1000);
         }
         forgetIdle();
         now += Append.SURELY_REMEMBERED.plusMinutes(2).toMillis();
@@ -70,6 +93,10 @@ class PushedOutTest {
     }
 
     private Append batch(long producer, int epoch, int sequence) {
-        return new Append(topic.ref(), true, producer, epoch, sequence, 1, now, 11, ByteBuffer.allocate(8));
+        return batch(producer, epoch, sequence, now);
+    }
+
+    private Append batch(long producer, int epoch, int sequence, long timestamp) {
+        return new Append(topic.ref(), true, producer, epoch, sequence, 1, timestamp, 11, ByteBuffer.allocate(8));
     }
 }

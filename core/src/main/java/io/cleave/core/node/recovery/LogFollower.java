@@ -4,13 +4,9 @@ import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.ring.HashRange;
-import io.cleave.core.ring.HashRanges;
 import io.cleave.core.table.Incarnation;
-import io.cleave.core.table.Partition;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a replay of one busy node's log a moment behind its writer. If that node fails, this one inherits with only the
@@ -18,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogFollower {
     private static final long READ_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+
+    /** A replay that nobody asks for is dropped after a few seconds. */
+    private static final long LONGEST_REST_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** It outlasts a change of lease holder, which is when a follower saves the most. */
     private static final long ORDER_LIFE_NANOS = Duration.ofSeconds(10).toNanos();
@@ -35,10 +34,7 @@ public final class LogFollower {
     private long nextReadNanos;
     private boolean reading;
 
-    /** What the writer owns, as of this list of partitions. */
-    private List<HashRange> owned = List.of();
-
-    private @Nullable List<Partition> ownedAsOf;
+    private FollowedRanges ranges = new FollowedRanges(Incarnation.NONE, 0);
 
     /** @param goesByTable whether the table says what to follow, so that the replay outlasts the writer's hand-overs */
     public LogFollower(OwnerState state, NodeEnvironment environment, ReplayCache replayCache, boolean goesByTable) {
@@ -57,7 +53,7 @@ public final class LogFollower {
         orderedAtNanos = environment.clock().nanos();
         if (!newOrder.writer().equals(writer())) {
             restartedAtNanos = orderedAtNanos;
-            ownedAsOf = null;
+            ranges = new FollowedRanges(newOrder.writer(), orderedAtNanos);
             nextReadNanos = orderedAtNanos;
             environment
                     .events()
@@ -93,32 +89,28 @@ public final class LogFollower {
             replayCache.discardReadAhead(writer());
         }
         nextReadNanos = nowNanos + READ_INTERVAL_NANOS;
-        reading = replayCache.keepUp(writer(), goesByTable ? followTable() : order.ranges(), () -> readEnded(nowNanos));
+        Runnable whenRead = () -> readEnded(nowNanos);
+        reading = goesByTable
+                ? replayCache.standBy(writer(), followTable(nowNanos), whenRead)
+                : replayCache.keepUp(writer(), order.ranges(), whenRead);
         return nextReadNanos;
     }
 
-    /** What the writer is giving away is kept for as long as its log may be needed for that. */
-    @SuppressWarnings("ReferenceEquality") // Most commits leave the list of partitions as it is.
-    private List<HashRange> followTable() {
-        List<Partition> partitions = state.table().partitions();
-        if (partitions != ownedAsOf && state.table().isLive(writer())) {
-            owned = rangesOf(partitions, partition -> partition.owner().equals(writer()));
-            List<HashRange> held = rangesOf(
-                    partitions, partition -> partition.owner().equals(writer()) || partition.isGivenBy(writer()));
-            ownedAsOf = replayCache.keepOnly(writer(), new HashRanges(held)) ? partitions : null;
+    private List<HashRange> followTable(long nowNanos) {
+        List<HashRange> needed = ranges.needed(state.table(), nowNanos);
+        if (replayCache.drop(writer(), ranges.givenAway())) {
+            ranges.givenAway().clear();
         }
-        return ownedAsOf == null && !state.table().isLive(writer()) ? order.ranges() : owned;
+        return needed;
     }
 
-    private static List<HashRange> rangesOf(List<Partition> partitions, Predicate<Partition> wanted) {
-        return partitions.stream().filter(wanted).map(Partition::range).toList();
-    }
-
-    /** It rests for as long as it read, so a log that is too fast to follow doesn't keep its bookies busy all the time. */
+    /** It rests for as long as it read, so a log that is too fast to follow doesn't keep its bookies busy all the time.
+     * A standing follower doesn't, since a large log's replay is worth most just when the log is fastest. */
     private void readEnded(long beganAtNanos) {
         long now = environment.clock().nanos();
         reading = false;
-        nextReadNanos = Math.max(nextReadNanos, now + (now - beganAtNanos));
+        long restNanos = goesByTable ? 0 : Math.min(now - beganAtNanos, LONGEST_REST_NANOS);
+        nextReadNanos = Math.max(nextReadNanos, now + restNanos);
     }
 
     private boolean isWriterBuried() {

@@ -18,6 +18,7 @@ import java.time.Duration;
  * @param continuesLogs whether it takes partitions from their owners' logs, and serves them before it has rewritten them. Waits
  *     then depend neither on a partition's size nor on its old owner. It is off until independent testing has passed it and its
  *     record's format is final; turn it on to test or time it. See journal/serve-before-rewriting.md
+ * @param packsAlways whether even a node with few topics packs them after each turn, so that simulations find stale references
  */
 public record NodeSettings(
         Duration linger,
@@ -29,10 +30,16 @@ public record NodeSettings(
         int relayBytes,
         RewriteLimits rewrites,
         int lastEpoch,
-        boolean continuesLogs) {
+        boolean continuesLogs,
+        boolean packsAlways) {
     private static final TopicMemory USUAL_MEMORY = TopicMemory.ofHeap(4L << 30);
 
     public NodeSettings(Duration linger, int checkpointBytes, Duration checkpointAge, int chunkTopics) {
+        this(linger, checkpointBytes, checkpointAge, chunkTopics, true);
+    }
+
+    private NodeSettings(
+            Duration linger, int checkpointBytes, Duration checkpointAge, int chunkTopics, boolean packsAlways) {
         this(
                 linger,
                 checkpointBytes,
@@ -43,11 +50,12 @@ public record NodeSettings(
                 4 << 20,
                 RewriteLimits.of(USUAL_MEMORY),
                 ProducerEpoch.LAST_EPOCH,
-                false);
+                false,
+                packsAlways);
     }
 
     public static NodeSettings of(Duration linger, Duration checkpointAge) {
-        return new NodeSettings(linger, 4 << 20, checkpointAge, 512);
+        return new NodeSettings(linger, 4 << 20, checkpointAge, 512, false);
     }
 
     public NodeSettings withMemory(TopicMemory other) {
@@ -61,7 +69,8 @@ public record NodeSettings(
                 relayBytes,
                 RewriteLimits.of(other),
                 lastEpoch,
-                continuesLogs);
+                continuesLogs,
+                packsAlways);
     }
 
     public NodeSettings withRelayAbove(int requestsPerSecond) {
@@ -75,7 +84,8 @@ public record NodeSettings(
                 relayBytes,
                 rewrites,
                 lastEpoch,
-                continuesLogs);
+                continuesLogs,
+                packsAlways);
     }
 
     public NodeSettings withRelayBytes(int bytes) {
@@ -89,7 +99,8 @@ public record NodeSettings(
                 bytes,
                 rewrites,
                 lastEpoch,
-                continuesLogs);
+                continuesLogs,
+                packsAlways);
     }
 
     public NodeSettings withRewrites(RewriteLimits other) {
@@ -103,7 +114,8 @@ public record NodeSettings(
                 relayBytes,
                 other,
                 lastEpoch,
-                continuesLogs);
+                continuesLogs,
+                packsAlways);
     }
 
     public NodeSettings withLastEpoch(int epoch) {
@@ -117,7 +129,8 @@ public record NodeSettings(
                 relayBytes,
                 rewrites,
                 epoch,
-                continuesLogs);
+                continuesLogs,
+                packsAlways);
     }
 
     public NodeSettings continuingLogs(boolean on) {
@@ -131,6 +144,7 @@ public record NodeSettings(
                 relayBytes,
                 rewrites,
                 lastEpoch,
-                on);
+                on,
+                packsAlways);
     }
 }

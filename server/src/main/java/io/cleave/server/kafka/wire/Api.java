@@ -28,7 +28,6 @@ import io.cleave.core.bytes.MalformedException;
 import io.cleave.server.kafka.memory.WideRequests;
 import io.cleave.server.security.Throttles;
 import java.util.List;
-import java.util.stream.Stream;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
 import org.apache.kafka.common.message.ApiVersionsResponseData.FinalizedFeatureKey;
@@ -58,6 +57,10 @@ public enum Api {
     LIST_GROUPS(ApiKeys.LIST_GROUPS, 0, 5, EVERY_NODE, CHANGES_NOTHING, OTHER, BY_SIZE, BY_NAME),
     DESCRIBE_GROUPS(ApiKeys.DESCRIBE_GROUPS, 0, 6, GROUP_OWNER, CHANGES_NOTHING, OTHER, BY_SIZE, BY_NAME),
     DELETE_GROUPS(ApiKeys.DELETE_GROUPS, 0, 2, GROUP_OWNER, CLAIM_AND_RING, GROUP_CHANGE, BY_SIZE, BY_NAME),
+    CONSUMER_GROUP_HEARTBEAT(
+            ApiKeys.CONSUMER_GROUP_HEARTBEAT, 0, 1, GROUP_OWNER, CLAIM_AND_RING, GROUP_CHANGE, BY_PARTITIONS, BY_NAME),
+    CONSUMER_GROUP_DESCRIBE(
+            ApiKeys.CONSUMER_GROUP_DESCRIBE, 0, 1, GROUP_OWNER, CHANGES_NOTHING, OTHER, BY_SIZE, BY_NAME),
     API_VERSIONS(ApiKeys.API_VERSIONS, 0, 5, RECEIVER, CHANGES_NOTHING, OTHER, BY_SIZE, ANY_TOKEN),
     CREATE_TOPICS(ApiKeys.CREATE_TOPICS, 2, 7, ANY_NODE, CLAIM_AND_TICKET, TOPIC_CHANGE, BY_SIZE, BY_NAME),
     CREATE_PARTITIONS(ApiKeys.CREATE_PARTITIONS, 0, 3, ANY_NODE, CLAIM_AND_LIFE, TOPIC_CHANGE, BY_SIZE, BY_NAME),
@@ -93,12 +96,11 @@ public enum Api {
             ApiKeys.DESCRIBE_TRANSACTIONS, 0, 0, TRANSACTION_OWNER, CHANGES_NOTHING, OTHER, BY_SIZE, BY_NAME);
 
     /**
-     * Lets Kafka's clients use transactions. It is off because a hot split misses two of its limits beside them, and held-up
-     * requests can fail librdkafka's. Remove it once they pass the acceptance that journal/transactions.md lists. To try them
-     * before then, give every node and gateway -Dcleave.transactions=true. The tests with real processes set the variable.
+     * Lets consumers use {@code group.protocol=consumer}, in which a rebalance stops only the partitions that move. It is off until
+     * it has passed what journal/consumer-protocol.md lists, and until then its stored bytes may change. To try it on a cluster
+     * that you can throw away, give every node and gateway -Dcleave.consumer.protocol=true.
      */
-    public static final boolean HAS_TRANSACTIONS =
-            Boolean.getBoolean("cleave.transactions") || Boolean.parseBoolean(System.getenv("CLEAVE_TRANSACTIONS"));
+    public static final boolean HAS_CONSUMER_PROTOCOL = Boolean.getBoolean("cleave.consumer.protocol");
 
     /** Who serves a request. */
     public enum Target {
@@ -130,9 +132,7 @@ public enum Api {
         UNLIMITED_TOKEN
     }
 
-    private static final List<Api> ALL = Stream.of(values())
-            .filter(api -> HAS_TRANSACTIONS || api.compareTo(ADD_PARTITIONS_TO_TXN) < 0)
-            .toList();
+    private static final List<Api> ALL = List.of(values());
 
     /** Without it, Java's producer uses the old protocol. */
     private static final String TRANSACTION_FEATURE = "transaction.version";
@@ -179,25 +179,28 @@ public enum Api {
     public static ApiVersionsResponseData advertised() {
         ApiVersionsResponseData response = new ApiVersionsResponseData();
         for (Api api : ALL) {
+            // It is answered all the same, since a gateway that has the protocol may pass it on.
+            if (api == CONSUMER_GROUP_DESCRIBE && !HAS_CONSUMER_PROTOCOL) {
+                continue;
+            }
             response.apiKeys()
                     .add(new ApiVersion()
                             .setApiKey(api.key.id)
                             .setMinVersion(api.oldest)
                             .setMaxVersion(api.newest));
         }
-        if (HAS_TRANSACTIONS) {
-            response.supportedFeatures()
-                    .add(new SupportedFeatureKey()
-                            .setName(TRANSACTION_FEATURE)
-                            .setMinVersion(KIP_890)
-                            .setMaxVersion(KIP_890));
-            response.setFinalizedFeaturesEpoch(0)
-                    .finalizedFeatures()
-                    .add(new FinalizedFeatureKey()
-                            .setName(TRANSACTION_FEATURE)
-                            .setMinVersionLevel(KIP_890)
-                            .setMaxVersionLevel(KIP_890));
-        }
+
+        response.supportedFeatures()
+                .add(new SupportedFeatureKey()
+                        .setName(TRANSACTION_FEATURE)
+                        .setMinVersion(KIP_890)
+                        .setMaxVersion(KIP_890));
+        response.setFinalizedFeaturesEpoch(0)
+                .finalizedFeatures()
+                .add(new FinalizedFeatureKey()
+                        .setName(TRANSACTION_FEATURE)
+                        .setMinVersionLevel(KIP_890)
+                        .setMaxVersionLevel(KIP_890));
         return response;
     }
 

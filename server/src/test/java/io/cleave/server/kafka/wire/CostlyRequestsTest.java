@@ -16,7 +16,8 @@ import io.cleave.server.audit.AuditEvent;
 import io.cleave.server.audit.AuditLog;
 import io.cleave.server.kafka.common.TopicDirectory;
 import io.cleave.server.kafka.group.GroupApis;
-import io.cleave.server.kafka.group.HeartbeatRelay;
+import io.cleave.server.kafka.group.GroupRelay;
+import io.cleave.server.kafka.group.Surveyor;
 import io.cleave.server.kafka.memory.CostlyRequests;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
@@ -34,6 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -398,8 +400,9 @@ class CostlyRequestsTest implements GroupBroker {
         GroupApis groups = new GroupApis(
                 this,
                 shares,
-                new HeartbeatRelay(0, this, (to, message) -> {}, () -> Table.UNSEEDED),
+                new GroupRelay(0, this, (to, message) -> {}, () -> Table.UNSEEDED),
                 directory,
+                new Surveyor(directory, query -> new CompletableFuture<>(), () -> Table.UNSEEDED, 1, 1),
                 () -> Table.UNSEEDED,
                 channel.eventLoop());
         ConnectionHandler handler = new ConnectionHandler() {
