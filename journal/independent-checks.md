@@ -19,6 +19,7 @@ kafkajs and librdkafka write and read beside them, and raw readers start at rand
 | 13327a82 | `seed=4 retention=604800` | 9,300 | 102 | 2 | The same, and nothing else. |
 | 0eb26e8f, with the fix | `seed=5` | 7,400 | 84 | 2 | Every promise held. |
 | 2db954a8, with packed topics | `seed=6 many=100000 retention=604800` | 2,000 | 58 | 2 | Every promise held, and Cleave's client read back all 211,831 records of the 100,000 further topics. |
+| 2db954a8, with `-Dcleave.continuations=true` | the same with `seed=7 faults=heirs,heirs,heirs,midmove` | 8,300 | 41 | 3 | Every promise held, and all 230,116 such records were read back. 17 nodes were killed, aimed at the 0.3 s after they began to serve a partition. |
 
 The check's own finding was a new batch that the script sent 16 ms after its commit had been confirmed, in the old epoch. It reached the partition before the marker, and so joined the committed transaction.
 No client sends that, since it commits only once its batches are answered. The script now sends such batches after aborts, where the danger is that they join the next transaction, and does so more often.
@@ -47,7 +48,25 @@ That is probably their first write on a connection that the stopped node had clo
 `moves old=...` upgraded four nodes to f111fd14 one at a time through 44 ring changes, raised the level to 7, and restarted everything. No acknowledged record was lost or misplaced, and no group skipped or read again.
 Until the last node had been upgraded, producers without idempotence fared as on dd0c27e: those with `acks=0` lost up to 67 records, and two reordered. librdkafka's default producer kept its order.
 
+The audit of `lab/upgrade.sh` ran once with seed 1, for 20 minutes at loads of up to 265. It upgraded, went back, upgraded again and raised the level. The lab's checker passed all 21 workloads, and what the readers got of 1.7 million records broke no rule.
+But **it ended unfinished, before its read-back.** It gave up waiting for a paced merge, which was still copying steadily, at 117 topics a second. The pace had been drawn from 100 to 500, and the slow run had made the partition large.
+The audit now lifts the pace before the same wait. That change has been compiled, but neither run nor checked by a second reader, and the upgrade should be audited again.
+
 ## The consumer protocol
 
 `members` ran once on 2a3e26bb1, with five of Java's consumers, 17 faults of which three were full restarts, and about 100 ring changes. No partition had two holders, all 3,574 records were read exactly once, and in the half without
 changes to the group no partition changed hands. The run plants four faults in its own record, and noticed them. But partitions changed hands only 20 times, and librdkafka, static members and stale commits weren't tried. That is too little to turn it on.
+
+## Six older scripts that couldn't be played
+
+Each was played once on f111fd14, as a corrected copy. The corrections are those of [an earlier patch](patches/replaced-scripts.patch): two rigs no longer look like a client that is given a home node, and one script waits for partitions to settle.
+The first five weren't played again on the commit that had their bugs.
+
+| script | what it showed |
+| --- | --- |
+| `bulk-link-collapses` | Clean. 40 consumers got 954 MB of the 1,000 that the link carried, with no storage error. |
+| `crowded-link-reads-nothing` | Clean. 150 consumers got 1,441 MB of 1,500, and the node hung up on none. |
+| `tenant-fills-topic-memory` | Clean. The careless tenant was refused in round 404, and the other could create topics, start producers and fail over. |
+| `huge-record-wedges-feed` | Clean. The feed went on after each kill. |
+| `new-epoch-starts-early-reclaim` | Clean, with no correction. The reclaim age stayed at the retention. |
+| `cached-rot-never-repaired` | Clean on dd0c27e. On f111fd14 it couldn't be played, in two tries: the reader got the right records, and the node didn't notice the rot within 20 s. Its control, which drops the page cache, was noticed and repaired in a second. So that read now probably comes from the cache, and such rot waits for the scrubber. The script needs another way to make the node look. |

@@ -75,15 +75,17 @@ The check is stricter than the product: an entry that stays open for over a seco
 
 ## Changes that came with format level 7
 
-A model that wrote none of these read them, up to f111fd14 and with the packed topics.
+A model that wrote none of these read them, up to 37ed67b88.
 
 | check | verdict |
 | --- | --- |
 | `ci/transactions.yaml` | Its traffic went from 12 to 30 s while its floor stayed at 700 transactions, which fell from 84% of those due to 35%. Mended: the floor is 1,670. |
-| `NewLeadersTest` | Narrower. The case in which a new owner would refuse the first batches went with its safeguard, which mattered beside nodes of dd0c27e. |
-| `CrowdedTopicIT` | Narrower. The case of a forgotten producer's old records was pinned to level 6. |
+| `NewLeadersTest` | Narrower. The case in which a new owner would refuse the first batches went with its safeguard, which mattered beside nodes of dd0c27e. The known issues now say so. |
+| `CrowdedTopicIT` | Narrower. The case of a forgotten producer's old records was pinned to level 6. Its author has since added a case for level 7 to `PushedOutTest`, which wasn't reviewed. |
 | `HomeNodeIT`, `SlowOwnerTest`, `ExactCopiers` | Stricter: no client is excused in a move, a frozen relay is left sooner, and the whole original is read. |
 | `TopicLimitTest`, `ProducerMemoryTest` | The same limits in bytes, with counts that follow the smaller topics and producers. |
 | `LateTransactionScript` | It poses as librdkafka 1.9, since 2.0 now gets a new epoch after each abort. `AbortFault` plays both. |
 | `StockJavaIT`, `TopicAdminIT` | They demand the refusal of too long a timeout, where they demanded that of any transaction. |
 | `FakeLog.lostToRestore` | It follows `EntryReader`, and only in searches. |
+| `ReusedSequenceTest`, `TopicTest` | Stricter. A marked case now demands success, and what is left of its bug is marked in `RenumberedAfterReplayTest`. A least size became an exact count. |
+| `WireIT` | It greets as Java's client, since only that is still told the new leader in a refused fetch. |

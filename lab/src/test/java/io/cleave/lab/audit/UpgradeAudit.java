@@ -112,7 +112,13 @@ public final class UpgradeAudit {
         makers.finish();
         workloads.finish();
         steps.await("every append is answered", () -> evidence.answers.size() == evidence.sent.size());
-        steps.await("no split is open", () -> cluster.admin().status().openSplits() == 0);
+        steps.await("no split is open", () -> {
+            // A copy may take as long as its pace asks, and a long run has left its partitions large.
+            cluster.admin().splits().stream()
+                    .filter(split -> split.phase() == Phase.INTENT && split.topicsPerSecond() > 0)
+                    .forEach(split -> cluster.admin().setPace(split.id(), 0));
+            return cluster.admin().status().openSplits() == 0;
+        });
         groups.awaitEnds(own.ends(ValueSource.HOT));
         watchers.finish();
         own.awaitTail();
