@@ -112,3 +112,17 @@ A class that isn't named here passed every time that it ran. The first build was
 | 932a811c, six classes | load 87 | `WorkloadsIT`, the stalled coordinator | The test: its pause missed the cutover. |
 | f111fd14 | alone | `FirstStepsIT` | Not chance: the archive had grown past 70 MB. |
 | | | `DashboardIT` | A new query, `cleave_node_slow`, drew nothing. |
+
+## A store's test whose slow members stalled the election
+
+`UnevenFollowersTest` timed out in the build of 9c1fda15a. It holds the disks of members 1 and 2, ends the term, and expects member 3 or 4 to lead the next. On four crowded cores it failed 14 times of 139, and the members' stacks showed two causes, both the test's own.
+In 12 runs member 1 or 2 had been the leader. A leader is ahead of its followers until its term has had a write, so it won again and stalled on the held disk. In two runs both had stalled in receiving a tree, so no third vote was left.
+
+| replacement | result |
+| --- | --- |
+| Wait until all four have logged the same. | That never came, in 3 runs of 3. |
+| Play the scene again if neither 3 nor 4 leads. | 6 of 60 failed, presumably since the same member kept winning. |
+| Restart members until 3 or 4 leads. | 2 of 91 failed. |
+| Commit a write, wait until all are level, and end the term at the leader, so that nobody can rejoin it. | Chosen. It passed 201 of 201 with a shortened watch, and 46 of 46 as it stands. |
+
+The assertion and its limits are the same. With `PatientLeader`'s pings taken out, it failed both times.

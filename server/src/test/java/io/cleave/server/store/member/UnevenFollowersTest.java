@@ -8,8 +8,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.reflect.FieldUtils;
+import org.apache.commons.lang3.reflect.MethodUtils;
 import org.apache.zookeeper.server.quorum.Follower;
+import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -25,12 +28,24 @@ class UnevenFollowersTest {
             List<QuorumPeer> quick = List.of(part(store, 3, "peer"), part(store, 4, "peer"));
             MemberDisk first = part(store, 1, "disk");
             MemberDisk second = part(store, 2, "disk");
-            VerifyingPeer leader = part(store, store.leader(), "peer");
+            QuorumPeer leader = part(store, store.leader(), "peer");
+            Leader term = leader.leader;
 
-            // Members 1 and 2 can take no tree meanwhile. They can't win either, since that takes a third vote.
+            // A leader is ahead of its followers until its term has had a write, and a session's start is one.
+            store.connect().close();
+            List<QuorumPeer> slow = List.of(part(store, 1, "peer"), part(store, 2, "peer"));
+            await().during(Duration.ofMillis(200))
+                    .until(() -> Stream.concat(slow.stream(), quick.stream())
+                                    .map(QuorumPeer::getLastLoggedZxid)
+                                    .distinct()
+                                    .count()
+                            == 1);
+
+            // Members 1 and 2 can take no tree meanwhile. They can't win either, being no further than 3 and 4.
             first.betweenSnapshots(() -> second.betweenSnapshots(() -> {
-                await().ignoreExceptions().until(() -> {
-                    leader.dropFollowers(List.of(1, 2, 3, 4));
+                // A follower that rejoined the old term would stall before it had voted in the next.
+                await().until(() -> {
+                    MethodUtils.invokeMethod(term, true, "shutdown", "the test ends its term");
                     return !store.anyServes();
                 });
                 AtomicReference<@Nullable Follower> last = new AtomicReference<>();
