@@ -126,3 +126,5 @@ In 12 runs member 1 or 2 had been the leader. A leader is ahead of its followers
 | Commit a write, wait until all are level, and end the term at the leader, so that nobody can rejoin it. | Chosen. It passed 201 of 201 with a shortened watch, and 46 of 46 as it stands. |
 
 The assertion and its limits are the same. With `PatientLeader`'s pings taken out, it failed both times.
+
+The replacement of `UnevenFollowersTest` and the lifted pace in `UpgradeAudit` had a second reader, a model that didn't write them. Both keep their assertions and limits. A first try, which only waited for the members to be level, failed three times of three, because a leader stays ahead until something is written.
