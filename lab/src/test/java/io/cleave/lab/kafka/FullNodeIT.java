@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class FullNodeIT {
-    private static final TopicMemory FOR_ONE_TOPIC = new TopicMemory(1000);
+    private static final TopicMemory FOR_ONE_TOPIC = new TopicMemory(400);
 
     @Test
     void aStockProducerIsToldWhyItsTopicWasRefusedAndCarriesOnWithItsOthers() throws Exception {
