@@ -2,6 +2,11 @@
 
 This file gets a table for the main job at full size before each round of speed work, and after each big change. The newest comes first.
 
+## The question for many machines
+
+One machine can't show what hosts that are slow by turns do to 400 nodes, nor a restart's 400,000 reconnections. So, before the new hand-over and relief become the default:
+with both switched on, what is left of the 13.6 s, of the freeze's 8.3 s and of the restart's 75 s, and what is each made of? `kestrel.yaml` fixes the size, at 50 machines of 8 cores and 37 of 4.
+
 ## dd0c27e
 
 The measurements are by independent testing, on 2027-01-10, with probes outside the servers that took about 6 cores in all. Each workload ran once, on the same 50 virtual machines of 8 cores, and 37 of 4 cores made the load.

@@ -29,10 +29,13 @@ public final class FormatLevel {
     /** The features that {@code formats.md} marks with 7. Commit dd0c27e has the levels below it. */
     public static final int SEVENTH = 7;
 
+    /** The features that {@code formats.md} marks with 8. Commit f905b61 has the levels below it. */
+    public static final int EIGHTH = 8;
+
     private FormatLevel() {}
 
     /** The highest level that this version can read. */
     public static int newest() {
-        return SEVENTH;
+        return EIGHTH;
     }
 }
