@@ -111,11 +111,12 @@ public final class FollowerPlanner {
                 .max()
                 .orElse(0);
         // Worked out once, or a cluster whose nodes are all busy would cost a look at every pair of them.
-        List<Member> free = (wanting.isEmpty() ? Stream.<Member>empty() : placement.roomiestFirst().stream())
+        List<Member> free = (wanting.isEmpty() ? Stream.<Member>empty() : placement.roomiestFirst(highestRate).stream())
                 .filter(member -> followTopics > 0
                         || rateOf(member.incarnation(), index) <= MAX_SHARE_OF_WRITERS_RATE * highestRate)
                 .collect(Collectors.toCollection(ArrayList::new));
         free.removeAll(followers.writers.keySet());
+        replaceOneThatIsSlow(free, followers, index, placement);
         List<Incarnation> due = wanting.stream().filter(wantingBefore::contains).toList();
         for (Incarnation writer : due) {
             if (followers.countOf(writer) == 0) {
@@ -140,6 +141,27 @@ public final class FollowerPlanner {
             }
         }
         wantingBefore = Set.copyOf(wanting);
+    }
+
+    /** It would be a slow heir and no destination at all. Only one goes in each round, since its writer is unfollowed for a moment. */
+    private void replaceOneThatIsSlow(List<Member> free, Followers followers, TableIndex index, Placement placement) {
+        for (Map.Entry<Member, Incarnation> each : followers.writers.entrySet()) {
+            Member slow = each.getKey();
+            Incarnation writer = each.getValue();
+            if (placement.staysSlow(slow) && failureDetector.isFit(writer)) {
+                Optional<Member> steady = free.stream()
+                        .filter(member -> !placement.isUnsteady(member)
+                                && isQuiet(member, writer, index)
+                                && suits(member, writer, index, placement))
+                        .findFirst();
+                if (steady.isPresent()) {
+                    followers.remove(slow);
+                    network.send(slow.info().peer(), Control.Follow.NOBODY);
+                    assign(steady.get(), writer, free, followers, index);
+                    return;
+                }
+            }
+        }
     }
 
     private void assign(Member follower, Incarnation writer, List<Member> free, Followers followers, TableIndex index) {

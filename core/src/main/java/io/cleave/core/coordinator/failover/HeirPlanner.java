@@ -120,7 +120,7 @@ public final class HeirPlanner {
             return share(dead, List.of(heir), Map.of(), index, placement);
         }
         Map<Long, Member> planned = new HashMap<>(warned.getOrDefault(dead, Map.of()));
-        List<Member> fit = placement.roomiestFirst();
+        List<Member> fit = placement.roomiestFirst(weightOf(dead, index));
         planned.values().retainAll(new HashSet<>(fit));
         List<Member> ready =
                 fit.stream().filter(new HashSet<>(planned.values())::contains).toList();
@@ -157,8 +157,7 @@ public final class HeirPlanner {
             }
         });
         for (Incarnation suspect : fresh) {
-
-            List<Member> elsewhere = placement.roomiestFirst().stream()
+            List<Member> elsewhere = placement.roomiestFirst(weightOf(suspect, index)).stream()
                     .filter(member -> !failureDetector.mayFailTogether(member.incarnation(), suspect))
                     .toList();
             Map<Long, Member> planned = new HashMap<>();
@@ -167,6 +166,10 @@ public final class HeirPlanner {
             warned.put(suspect, planned);
             getReadyToClose(suspect);
         }
+    }
+
+    private double weightOf(Incarnation node, TableIndex index) {
+        return index.ownedBy(node).stream().mapToDouble(loads::weightOf).sum();
     }
 
     /** Any other heir would have the whole replay before it. */
@@ -236,7 +239,7 @@ public final class HeirPlanner {
                                 && placement.canInherit(member, partition);
                 Optional.ofNullable(planned.get(partition.id()))
                         .filter(apart.and(fits))
-                        .or(() -> heirFor(bytes, fits, apart, heirs, placement))
+                        .or(() -> heirFor(partition, fits, apart, heirs, placement))
                         .or(() -> heirs.stream()
                                 .filter(heir -> heir.id() == dead.node())
                                 .findFirst())
@@ -268,14 +271,21 @@ public final class HeirPlanner {
     }
 
     /** Takes the first of these wishes that any node meets, and prefers the heirs that were chosen already. */
-    private static Optional<Member> heirFor(
-            long bytes, Predicate<Member> fits, Predicate<Member> apart, Set<Member> heirs, Placement placement) {
+    private Optional<Member> heirFor(
+            Partition partition,
+            Predicate<Member> fits,
+            Predicate<Member> apart,
+            Set<Member> heirs,
+            Placement placement) {
+        long bytes = loads.heapBytesOf(partition);
         for (Predicate<Member> wish :
                 List.of(apart.and(fits).and(member -> placement.hasRoom(member, bytes)), apart.and(fits), fits)) {
             Optional<Member> heir = heirs.stream()
                     .filter(wish)
                     .min(Comparator.comparingDouble(placement::weightOf))
-                    .or(() -> placement.roomiestFirst().stream().filter(wish).findFirst());
+                    .or(() -> placement.roomiestFirst(loads.weightOf(partition)).stream()
+                            .filter(wish)
+                            .findFirst());
             if (heir.isPresent()) {
                 return heir;
             }

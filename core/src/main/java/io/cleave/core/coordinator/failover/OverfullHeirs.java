@@ -78,7 +78,7 @@ public final class OverfullHeirs {
     }
 
     private boolean fitsElsewhere(Partition partition, Placement placement) {
-        return placement.roomiestFirst().stream()
+        return placement.roomiestFirst(loads.weightOf(partition)).stream()
                 .anyMatch(member -> member.id() != partition.owner().node()
                         && !failureDetector.gotStuckOn(partition, member.id())
                         && placement.canInherit(member, partition));

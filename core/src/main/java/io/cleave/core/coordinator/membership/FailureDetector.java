@@ -51,6 +51,7 @@ public final class FailureDetector {
     public final SlowMachines slowMachines;
     public final SlowNodes slowNodes;
     final GracePeriod grace;
+    final MachineHealth machineHealth;
 
     private final TermClock time;
     private final long timeoutMs;
@@ -58,7 +59,6 @@ public final class FailureDetector {
     /** Nodes that have come back from an eviction before their partitions had heirs, which counts as a restart. */
     private final Set<Integer> awaitPartitions = new HashSet<>();
 
-    private final MachineHealth machineHealth;
     private final SurgeDetector surge;
     private final Map<Integer, Watch> watches = new TreeMap<>();
     private final Map<Address, List<Watch>> byPeer = new HashMap<>();

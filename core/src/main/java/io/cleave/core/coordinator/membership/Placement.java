@@ -32,6 +32,12 @@ public final class Placement {
     /** In halves of a child's weight, beyond what a machine without spare CPU costs. */
     private static final int COST_OF_SLOWNESS = 3;
 
+    /** An heir that is always slow counts as having so many times the load that it is to take. */
+    private static final int COST_OF_A_SLOW_HEIR = 8;
+
+    /** A node that causes waits for this share of the time is left alone where there is a choice. */
+    private static final double UNSTEADY_FROM = 0.1;
+
     /** For about so long after a node has joined, its JVM is still compiling. */
     private static final long COLD_MS = 30_000;
 
@@ -123,8 +129,10 @@ public final class Placement {
      * The same nodes, for an heir. It has a backlog to work off with whatever cores its machine has to spare, so its
      * neighbours' load counts as much as its own, and both count for more on a machine that is busy for other reasons.
      * Nodes without the store are offered only if there are no others, since they can't begin until it is back.
+     *
+     * @param weight what it would take on, all of which would wait for a slow machine. Such machines are the emptiest
      */
-    public List<Member> roomiestFirst() {
+    public List<Member> roomiestFirst(double weight) {
         Map<String, Double> meanByMachine = fit.stream()
                 .collect(Collectors.groupingBy(
                         member -> member.info().machine(), Collectors.averagingDouble(this::weightOf)));
@@ -134,7 +142,8 @@ public final class Placement {
         return lowestFirst(
                 lightestFirst(withStore.isEmpty() ? fit : withStore).stream(),
                 member -> (weightOf(member)
-                                + meanByMachine.getOrDefault(member.info().machine(), 0.0))
+                                + meanByMachine.getOrDefault(member.info().machine(), 0.0)
+                                + COST_OF_A_SLOW_HEIR * slownessOf(member) * weight)
                         / Math.max(MIN_IDLE_SHARE, 1 - busyShareOf(member)));
     }
 
@@ -191,9 +200,25 @@ public final class Placement {
         return failureDetector.slowNodes.isSlow(member.id());
     }
 
-    /** It is 1 for a node that is slow now. One that has lately been so is likely to be again. */
+    /** Whether it is slow, or has lately been so often that it is likely to be again. */
+    public boolean isUnsteady(Member member) {
+        return slownessOf(member) >= UNSTEADY_FROM;
+    }
+
+    /** Whether it has been slow for long enough to be worth replacing, even where that takes work. */
+    public boolean staysSlow(Member member) {
+        return isSlow(member) && recordOf(member) >= UNSTEADY_FROM;
+    }
+
+    /** It is 1 for a node that is slow now. */
     private double slownessOf(Member member) {
-        return isSlow(member) ? 1 : failureDetector.slowNodes.slowShareOf(member.id());
+        return isSlow(member) ? 1 : recordOf(member);
+    }
+
+    private double recordOf(Member member) {
+        return Math.max(
+                failureDetector.slowNodes.slowShareOf(member.id()),
+                failureDetector.machineHealth.unreliabilityOf(member.info().machine()));
     }
 
     /** A node that causes waits has nothing to spare, whatever its machine's counters say. */
