@@ -286,6 +286,7 @@ final class PollResult {
                 && earlier.offset == offset
                 && earlier.cursor.session().readsCommitted() == cursor.session().readsCommitted()
                 && earlier.maxBytes <= maxBytes
+                && earlier.view.deletedBefore() == view.deletedBefore()
                 && offset >= view.deletedBefore()
                 && earlier.nextOffset() <= end();
     }

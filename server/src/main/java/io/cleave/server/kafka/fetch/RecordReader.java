@@ -6,6 +6,7 @@ import io.cleave.core.log.Expired;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.topic.AppendRecord;
+import io.cleave.core.topic.BatchFormat;
 import io.cleave.core.topic.BatchPass;
 import io.cleave.core.topic.BatchPlace;
 import io.cleave.core.topic.StoredBatch;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -365,8 +367,21 @@ final class RecordReader {
             }
         }
 
-        /** A response's first batch is sent whatever its size, or a reader could be stuck in front of it. */
         private boolean keep(long offset, int records, ByteBuffer batch) {
+            long start = Objects.requireNonNull(topic.view()).deletedBefore();
+            if (offset >= start) {
+                return keepWhole(offset, records, batch);
+            }
+            try {
+                return DeletedRecords.removedFrom(offset, records, batch, start).stream()
+                        .allMatch(rest -> keepWhole(rest.offset(), rest.records(), ByteBuffer.wrap(rest.batch())));
+            } catch (BatchFormat.GrowsTooLarge e) {
+                return failed(e);
+            }
+        }
+
+        /** A response's first batch is sent whatever its size, or a reader could be stuck in front of it. */
+        private boolean keepWhole(long offset, int records, ByteBuffer batch) {
             synchronized (RecordReader.this) {
                 int size = batch.remaining();
                 closed |= offset >= topic.end() || (topic.hasRecords() && topic.bytes() + size > topic.maxBytes());

@@ -20,6 +20,7 @@ import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Topic;
 import io.cleave.server.kafka.common.Batches;
 import io.cleave.server.kafka.common.KafkaBatchFormat;
+import io.cleave.server.kafka.wire.OffHeapRecords;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -34,9 +35,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class RecordReaderTest implements Clock, Logs.Listener {
     private static final int BATCH_BYTES = 500;
@@ -297,6 +302,45 @@ class RecordReaderTest implements Clock, Logs.Listener {
 
     @Override
     public void fenced() {}
+
+    @ParameterizedTest
+    @EnumSource(CompressionType.class)
+    void deletedRecordsAreCutOutOfTheBatchThatHoldsTheStart(CompressionType codec) {
+        Topic topic = Topic.created("t");
+        for (String values : List.of("abc", "de")) {
+            SimpleRecord[] records = values.chars()
+                    .mapToObj(value -> new SimpleRecord(new byte[] {(byte) value}))
+                    .toArray(SimpleRecord[]::new);
+            ByteBuffer batch = MemoryRecords.withRecords(Compression.of(codec).build(), records)
+                    .buffer();
+            topic.store(new Append("t", topic.hash(), Append.NO_PRODUCER, 0, 0, records.length, 0, batch), log, 0);
+        }
+        log.flushEntry();
+        SessionCursor cursor = new SessionCursor(session, PartitionRef.named("t"));
+        cursor.moveTo(2, 1 << 20);
+        PollResult before = new PollResult(cursor, topic.view());
+        topic.deleteBefore(2);
+        PollResult after = new PollResult(cursor, topic.view());
+
+        read(List.of(before), 1 << 20);
+        assertThat(after.isAnsweredBy(before)).isFalse();
+        read(List.of(after), 1 << 20);
+
+        assertThat(recordsOf(before)).containsExactly("0a", "1b", "2c", "3d", "4e");
+        assertThat(recordsOf(after)).containsExactly("2c", "3d", "4e");
+    }
+
+    private static List<String> recordsOf(PollResult finding) {
+        var response = ServedBatches.response(
+                (OffHeapRecords) finding.describe((short) 12).records());
+        MemoryRecords served = ServedBatches.parse(ServedBatches.encode(response, ByteBufAllocator.DEFAULT));
+        served.batches().forEach(RecordBatch::ensureValid);
+        List<String> found = new ArrayList<>();
+        served.records()
+                .forEach(each ->
+                        found.add("%d%c".formatted(each.offset(), each.value().get(0))));
+        return found;
+    }
 
     @Test
     void aBatchWithoutRecordsIsSentOnlyWhileNothingFollowsIt() {
