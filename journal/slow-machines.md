@@ -59,6 +59,12 @@ or the relays that were never replaced would collect everybody.
 A frozen relay can't pass that advice on. [Shorter timeouts were once tried](relays.md#what-we-had-wrong), and sent a thousand clients to the owner whenever all relays were slow together. So the client now compares too:
 it asks the silent relay for a sign of life, then the next one, and leaves only if the next has answered. In `SlowOwnerTest`'s model the worst wait fell from 600 ms to 107, and relays that all stall for 500 ms are kept.
 
+## Heirs and followers
+
+A slow machine's nodes are soon the emptiest, by eviction or by relief, and emptiness was all that an heir needed. At full size a frozen machine's partitions went to a machine that had lost 62% of its CPU.
+So slowness now counts in proportion to the load that is to be taken, since all of that would wait. A machine that stops for over half a timeout reports no waits meanwhile, so each such lapse counts too, and is halved in 40 s.
+A follower is replaced once it has been slow for about 6 s, if a steady node is free. `SlowHeirsTest` has the cases. What this gains by itself wasn't timed.
+
 ## On real processes
 
 `workloads/extra/slow-helpers.yaml` ran with `--setting relay.above=10000` on one machine of 32 cores, alternately on dd0c27e with only the lab's new faults and on `7d13216a7`. `WhoWaits.java` gave the figures. Every run kept every promise.

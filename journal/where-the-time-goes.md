@@ -2,10 +2,48 @@
 
 This file gets a table for the main job at full size before each round of speed work, and after each big change. The newest comes first.
 
-## The question for many machines
+## f905b61, with the new hand-over and the first shedding switched on
 
-One machine can't show what hosts that are slow by turns do to 400 nodes, nor a restart's 400,000 reconnections. So, before the new hand-over and relief become the default:
-with both switched on, what is left of the 13.6 s, of the freeze's 8.3 s and of the restart's 75 s, and what is each made of? `kestrel.yaml` fixes the size, at 50 machines of 8 cores and 37 of 4.
+**The question.** One machine can't show what hosts that are slow by turns do to 400 nodes, nor a restart's 400,000 reconnections. So, before the two become the default: what is left of the 13.6 s, of the freeze's 8.3 s and of the restart's 75 s,
+and what is each made of? `kestrel.yaml` fixes the size, at 50 machines of 8 cores and 37 of 4.
+
+Each workload ran once, on 2027-01-10, and kept every promise. These were other machines than dd0c27e's below, and about as bad: their hosts kept back 93 of the 548 cores, and 40 to 50% of five machines.
+A bare round trip took 6.6 ms, and over 29 ms a tenth of the time. Tunnels and the kernel took 92 cores.
+
+| `kestrel.yaml` | limit | measured |
+| --- | ---: | ---: |
+| **worst second's p99 from the split's command on, ms** | the target is 100 | **416** |
+| the same before it, ms | | 967 |
+| a hot append: typical and slowest 1%, ms | 14 | 22 and 319 |
+| another append: typical and slowest 1%, ms | 14 | 24 and 489 |
+| the operator's split, s | 0.15 | 1.0, of which 0.64 before its intent |
+| the servers' cores | 19 | 120 |
+
+Cleave had divided the hot range by itself in the warm-up, so the operator's split was of a quarter. Of the servers' cores, the port took 41, the nodes' threads 25, bookies 18, readers' requests 14 and compilers 8. Another 194 were idle.
+
+**Why the last were last.** From the command on, 2.5% of the hot appends waited over 100 ms, and 61 of the 75 seconds missed the target.
+
+- **Three load machines sent 76% of those appends.** Their own hosts starved them, so that their appends to every owner were late. We count a load machine as slow in a second if over 5% of its ordinary appends to the quicker half of the servers took over 100 ms.
+  That was so in 5.8% of the machine-seconds. One of 37 is 2.7% of the appends, which is enough to decide a p99.
+- **Without those, 7 seconds of 75 missed,** and one was over 200 ms. In each, one piece's owner had turned slow for one to three seconds.
+- Shedding made 44 moves and splits while the JVMs were still compiling, of partitions with no load worth moving. The rebalancer made 64, many into nodes that had just been evicted for being slow.
+- Logs changed their copies 1,800 times for slowness, and 313 nodes were suspected and heard again.
+
+**`kestrel-four-failures.yaml`** gave no `recovery_s`, because one starved machine restarted 9 s after the others. Shedding also lifted the split's pace, so the restart came 3 s after the freeze.
+
+| seconds until | half | 90% | the last |
+| --- | ---: | ---: | ---: |
+| the frozen machine's nodes are evicted | 0.49 | 0.49 | 0.49 |
+| their heirs are committed | 0.88 | 1.02 | 1.02 |
+| a restarted process has started | 7.0 | 11.8 | 43 |
+| it has joined | 12.6 | 15.8 | 45 |
+| it has replayed its log | 17.8 | 24.9 | 38 |
+| it serves | 22.2 | 25.2 | 43 |
+
+The freeze cost the hot topics a p99 of 1.8 s. Ordinary partitions went to heirs on the slowest machine, whose nodes had just been evicted and so were the emptiest, and weren't served before the restart. Heirs and followers are [now chosen by their machines' record](slow-machines.md).
+
+The hot topics' longest wait in the restart was 39 s, but their p99 then stayed at 0.3 to 8 s for the remaining 100 s. The compilers took 45 cores on average, and the rebalancer kept refilling the slowest nodes, which were evicted again.
+[The restart has a file of its own](restarting-quickly.md).
 
 ## dd0c27e
 
