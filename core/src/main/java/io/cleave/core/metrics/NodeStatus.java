@@ -6,10 +6,12 @@ import java.util.Optional;
  * What a node says of itself at one moment.
  *
  * @param writable whether it has joined, and its log has taken a write
+ * @param serving whether it serves any partition
  * @param logStalledMs for how long its log has had writes waiting and made none durable
  */
-public record NodeStatus(boolean writable, boolean leaving, boolean refusingAppends, long logStalledMs) {
-    public static final NodeStatus NOT_JOINED = new NodeStatus(false, false, false, 0);
+public record NodeStatus(
+        boolean writable, boolean serving, boolean leaving, boolean refusingAppends, long logStalledMs) {
+    public static final NodeStatus NOT_JOINED = new NodeStatus(false, false, false, false, 0);
     public static final long STALLED_AFTER_MS = 3000;
 
     /** Why clients shouldn't be sent here, if there is a reason. */

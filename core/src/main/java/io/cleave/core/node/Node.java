@@ -122,10 +122,11 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
     public NodeStatus status() {
         Owner current = owner();
         if (current == null) {
-            return new NodeStatus(false, leaving, false, 0);
+            return new NodeStatus(false, false, leaving, false, 0);
         }
         OwnLog log = current.state.log;
-        return new NodeStatus(log.hasTakenAWrite(), leaving, log.isOutOfSpace(), log.stalledNanos() / 1_000_000);
+        boolean owns = !current.state.servedRanges().isEmpty();
+        return new NodeStatus(log.hasTakenAWrite(), owns, leaving, log.isOutOfSpace(), log.stalledNanos() / 1_000_000);
     }
 
     /** Unlike the rest, any thread may call this. */

@@ -242,10 +242,18 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         return authenticator;
     }
 
-    public void start() {
-        port.listen(listenOn);
+    /** It listens in any case, so that an address which can't be used stops the process at once. */
+    public void start(boolean staysOpen) {
+        open();
+        if (!staysOpen) {
+            port.stopListening();
+        }
         // Kafka's table of APIs loads some 500 classes, which the first appends to a restarted node would wait for.
         queryThreads.next().execute(Api::advertised);
+    }
+
+    public void open() {
+        port.listen(listenOn);
     }
 
     /** Says which incarnation the node runs, or {@link Incarnation#NONE}. */

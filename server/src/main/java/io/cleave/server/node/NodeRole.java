@@ -6,6 +6,7 @@ import io.cleave.core.lifecycle.PartitionDriver;
 import io.cleave.core.log.KnownStarts;
 import io.cleave.core.metrics.LatencyTotal;
 import io.cleave.core.node.Node;
+import io.cleave.core.node.Opening;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.NodeSettings;
 import io.cleave.core.node.warmup.JitWarmup;
@@ -88,8 +89,10 @@ public final class NodeRole implements Monitored, AutoCloseable {
     private final CompletableFuture<Boolean> seenOff = new CompletableFuture<>();
     private final MachineCpu machineCpu = new MachineCpu();
     private final IntervalLimiter machineSamples = new IntervalLimiter(Duration.ofSeconds(3));
+    private final Opening opening = new Opening(SystemClock.INSTANCE);
     private final boolean measuresMachine;
     private Runnable witnessQuestion = () -> {};
+    private boolean isOpen;
     private boolean joined;
     private boolean warmupReadsLeft;
     private List<Integer> lastRelays = List.of();
@@ -99,6 +102,8 @@ public final class NodeRole implements Monitored, AutoCloseable {
         Config config = process.config();
         NodeInfo info = config.nodeInfo(process.peers().self().disk());
         warmupReadsLeft = !config.flag(Setting.SMALL);
+        // No client waits for a node that has never been in a cluster.
+        isOpen = process.identity().wasNew();
         measuresMachine = !isOnLoopback(config);
         AppendGate gate = new AppendGate();
         thread = new NodeThread(config.duration(Setting.LOG_LINGER), gate);
@@ -183,7 +188,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
                 .onChange(new OlderBuildWatch(process.config().nodeInfo().id())::tableChanged);
         process.tables().onChange(table -> role.thread.post(node -> node.tableChanged(table)));
         role.logs.start(process.peers(), process.tables());
-        role.front.start();
+        role.front.start(role.isOpen);
         role.thread.start(role.node, role::afterTick);
         process.store().trust().onDismissal(role::stopAcknowledging);
         process.peers().on(Directory.LogNote.class, (from, sent) -> role.witness.keep(sent.note()));
@@ -327,6 +332,10 @@ public final class NodeRole implements Monitored, AutoCloseable {
 
     private void afterTick() {
         front.runsAs(node.incarnation().orElse(Incarnation.NONE));
+        if (!isOpen && opening.isDue(node)) {
+            isOpen = true;
+            front.open();
+        }
         logs.checkHealth();
         monitor.afterTick();
         witnessQuestion.run();

@@ -23,6 +23,7 @@ public final class ClusterIdentity implements AutoCloseable {
     private final FolderFormat format;
     private final FileChannel lock;
     private final MarkFile marks;
+    private final boolean wasNew;
     private volatile String clusterId;
 
     private ClusterIdentity(Path folder, FolderFormat format, FileChannel lock, String clusterId) {
@@ -30,6 +31,7 @@ public final class ClusterIdentity implements AutoCloseable {
         this.format = format;
         this.lock = lock;
         this.clusterId = clusterId;
+        wasNew = clusterId.isEmpty();
         marks = new MarkFile(folder);
     }
 
@@ -77,6 +79,11 @@ public final class ClusterIdentity implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Whether this folder had been part of no cluster when it was opened. */
+    public boolean wasNew() {
+        return wasNew;
     }
 
     /** Empty until this folder has been part of a cluster. */

@@ -43,6 +43,11 @@ public final class Repairer implements AutoCloseable {
     /** Every node rescans when one comes or goes, and the store has to answer them all. */
     private static final long RESCAN_NANOS_PER_MEMBER = TimeUnit.MILLISECONDS.toNanos(10);
 
+    /** After a full restart every copy is checked, and each check is a write to the store, which the failovers would wait behind. */
+    private static final int MANY_FAILOVERS = 10;
+
+    private static final long RESTART_NANOS = TimeUnit.SECONDS.toNanos(30);
+
     private static final int CLAIM_ATTEMPTS = 10;
 
     private record Job(long logId, Ledger ledger, RepairPlan.Step step) {}
@@ -56,6 +61,7 @@ public final class Repairer implements AutoCloseable {
     private final Deadline deadline;
     private final Random random;
     private final Scheduler scheduler;
+    private final long startedAt;
     private final Set<Long> complainedOf = new HashSet<>();
     private List<Long> kept = List.of();
     private Table scannedWith = Table.UNSEEDED;
@@ -86,7 +92,8 @@ public final class Repairer implements AutoCloseable {
         this.deadline = deadline;
         this.scheduler = scheduler;
         random = scheduler.newRandom();
-        scannedAt = scheduler.nanos();
+        startedAt = scheduler.nanos();
+        scannedAt = startedAt;
     }
 
     public void start() {
@@ -166,7 +173,9 @@ public final class Repairer implements AutoCloseable {
     private boolean isChurning(Table table) {
         boolean changed = !table.hasSameNodesAs(lastSeen);
         lastSeen = table;
-        return changed && scheduler.nanos() - scannedAt < RESCAN_NANOS;
+        long now = scheduler.nanos();
+        return (changed && now - scannedAt < RESCAN_NANOS)
+                || (table.evicted().size() >= MANY_FAILOVERS && now - startedAt < RESTART_NANOS);
     }
 
     /** Other nodes change these chains mostly when they close them, which shows in the table. */

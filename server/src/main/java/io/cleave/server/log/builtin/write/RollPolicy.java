@@ -113,8 +113,10 @@ public final class RollPolicy {
         if (!mayJoin(table)) {
             return Optional.empty();
         }
-        return roll(
-                table, choose(table, new Placement(table, node -> Placement.Health.FINE), slowLast), "the log is new");
+        Placement placement = new Placement(table, node -> Placement.Health.FINE);
+        Comparator<Member> preference =
+                table.awaitsFailoverOf(writer.node()) ? slowLast.thenComparing(this::mayBeAway) : slowLast;
+        return roll(table, choose(table, placement, preference), "the log is new");
     }
 
     Optional<Roll> next(Table table, WriteQuorum current, long bytes, long ageNanos, long now) {
@@ -174,7 +176,11 @@ public final class RollPolicy {
         List<Integer> ensemble = current.ledger().nodes();
         boolean young = lookedAt - beganAt < YOUNG_NANOS;
         return Comparator.comparing((Member member) -> !ensemble.contains(member.id()))
-                .thenComparing(member -> young && member.incarnation().joinedAt() < writer.joinedAt());
+                .thenComparing(member -> young && mayBeAway(member));
+    }
+
+    private boolean mayBeAway(Member member) {
+        return member.incarnation().joinedAt() < writer.joinedAt();
     }
 
     /** Without a spare, a log that has fled to its writer's own disk can't be closed if that machine fails, so it goes back early. */

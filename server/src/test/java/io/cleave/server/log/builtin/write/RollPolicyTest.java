@@ -51,6 +51,20 @@ class RollPolicyTest {
     }
 
     @Test
+    void afterARestartTheFirstLedgerGoesToNodesThatAreKnownToBeBack() {
+        Members members = Members.on("abcdefghijkl".split(""));
+        var earlier = members.member(0).incarnation();
+        List.of(0, 4, 7, 9).forEach(members::rejoin);
+
+        assertThat(policy(members, 3)
+                        .first(members.notYetBurying(earlier))
+                        .orElseThrow()
+                        .next()
+                        .nodes())
+                .containsExactlyInAnyOrder(4, 7, 9);
+    }
+
+    @Test
     void aCopyLeavesTheWritersMachineOnceThereIsAFourth() {
         WriteQuorum writing = new WriteQuorum(
                 Ledger.on(Ledger.id(100, 0, 0), List.of(0, 1, 2)).startingAt(0), 1);
