@@ -19,16 +19,17 @@ public record SplitHistory(long id, List<Step> steps) {
     /** If a split ends later than this before the end of traffic, its children's shares are measured over this. */
     private static final long MIN_TIME_MEASURED = 5 * LabClock.SECOND;
 
-    public record Step(long seenAt, Split split) {}
+    /** @param why the reason that its commit gives */
+    public record Step(long seenAt, Split split, String why) {}
 
     /** A child of a finished split, whose traffic is counted from {@code since} on. */
     record Offspring(long split, long partition, HashRange range, long since) {}
 
-    /** Those that the workload or the policy asked for, without the merges and moves that only tidy up. */
+    /** The splits that the workload asked for, and those that Cleave began before the end of traffic, without moves and merges. */
     public static List<SplitHistory> commandedIn(RunRecord run) {
         return allOf(run).stream()
                 .filter(story ->
-                        story.isPolicysSplit() || run.splits().stream().anyMatch(command -> command.id() == story.id()))
+                        (story.isPolicysSplit() && story.beganAt() < run.trafficEnd()) || run.splits().stream().anyMatch(command -> command.id() == story.id()))
                 .toList();
     }
 
@@ -37,17 +38,27 @@ public record SplitHistory(long id, List<Step> steps) {
         for (SeenCommit seen : run.commits()) {
             Ownership.changesOf(seen, Change.PutSplit.class)
                     .forEach(put -> steps.computeIfAbsent(put.split().id(), id -> new ArrayList<>())
-                            .add(new Step(seen.seenAt(), put.split())));
+                            .add(new Step(seen.seenAt(), put.split(), seen.commit().why())));
         }
         return steps.entrySet().stream()
                 .map(each -> new SplitHistory(each.getKey(), each.getValue()))
                 .toList();
     }
 
-    private boolean isPolicysSplit() {
-        Split split = last().split();
-        return split.terms().requestedBy().equals(Policy.NAME)
-                && split.children().size() > 1;
+    public boolean isPolicysSplit() {
+        return isPolicys() && last().split().children().size() > 1;
+    }
+
+    public boolean isPolicys() {
+        return last().split().terms().requestedBy().equals(Policy.NAME);
+    }
+
+    public boolean isUnasked() {
+        return isPolicys() || last().split().kind() == Split.Kind.REBALANCE;
+    }
+
+    public long beganAt() {
+        return steps.get(0).seenAt();
     }
 
     public Step last() {

@@ -36,14 +36,14 @@ public final class LocalCluster implements AutoCloseable {
     private final Hosts hosts;
     private final Sizing sizing;
     private final Layout layout;
-    private final List<String> jvmOptions;
+    private final JvmOptions jvmOptions;
     private final @Nullable KeyFolder keys;
     private final List<ServerProcess> processes = new CopyOnWriteArrayList<>();
     private final List<GatewayProcess> gateways = new CopyOnWriteArrayList<>();
     private boolean closed;
 
     private LocalCluster(
-            Path folder, ClusterSpec spec, Hosts hosts, Sizing sizing, boolean founding, List<String> jvmOptions) {
+            Path folder, ClusterSpec spec, Hosts hosts, Sizing sizing, boolean founding, JvmOptions jvmOptions) {
         this.jvmOptions = jvmOptions;
         this.folder = folder;
         this.hosts = hosts;
@@ -64,6 +64,10 @@ public final class LocalCluster implements AutoCloseable {
 
     /** @param jvmOptions every process begins with these, for example to run it from another class path */
     public static LocalCluster start(Path folder, ClusterSpec spec, Hosts hosts, List<String> jvmOptions) {
+        return start(folder, spec, hosts, new JvmOptions(jvmOptions, List.of()));
+    }
+
+    public static LocalCluster start(Path folder, ClusterSpec spec, Hosts hosts, JvmOptions jvmOptions) {
         LocalCluster cluster =
                 new LocalCluster(folder, spec, hosts, Sizing.ofThisMachine(spec.nodes()), true, jvmOptions);
         Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "lab-clean-up"));
@@ -82,7 +86,7 @@ public final class LocalCluster implements AutoCloseable {
      * ended before it closes the cluster, the data stays, and a later call that isn't {@code founding} carries on.
      */
     public static LocalCluster startPart(
-            Path folder, ClusterSpec spec, Fleet fleet, boolean founding, List<String> jvmOptions) {
+            Path folder, ClusterSpec spec, Fleet fleet, boolean founding, JvmOptions jvmOptions) {
         Sizing sizing = Sizing.ofThisPart((spec.nodes() + fleet.nodeHosts() - 1) / fleet.nodeHosts());
         LocalCluster cluster = new LocalCluster(
                 folder, spec.withMachines(fleet.nodeHosts()), fleet.places(), sizing, founding, jvmOptions);
@@ -94,7 +98,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private ServerProcess processAt(Layout.Place place, boolean founding) {
         ServerProcess process = new ServerProcess(folder, place, sizing, hosts.isHere(place.host()), founding);
-        process.setJvmOptions(jvmOptions);
+        process.setJvmOptions(jvmOptions.of(process));
         return process;
     }
 
@@ -187,7 +191,7 @@ public final class LocalCluster implements AutoCloseable {
             Invariant.check(!closed, "the cluster is closed");
             gateway = new GatewayProcess(
                     folder.resolve(GatewayProcess.PREFIX + gateways.size()), this::kafkaAddresses, keys, sizing);
-            gateway.setJvmOptions(jvmOptions);
+            gateway.setJvmOptions(jvmOptions.forAll());
             gateways.add(gateway);
         }
         gateway.start();

@@ -20,7 +20,7 @@ public enum Figure {
     TAIL_P99_MS,
     TAIL_WORST_SECOND_P99_MS,
     SPLIT_S,
-    /** The longest hand-over, as the destination measured it. */
+    /** The longest hand-over of a split, or of a move that relieved a node, as the destination measured it. */
     SPLIT_PAUSE_MS,
     SPLITS_DONE,
     SPLITS_ABORTED,
@@ -55,6 +55,10 @@ public enum Figure {
     /** The worst one-second p99 among only those seconds in which a split was open. */
     DURING_SPLIT_P99_MS,
     SPLITS_OPEN,
+    /** Of those that are done, aborted or open, the ones that Cleave began by itself. */
+    SPLITS_UNASKED,
+    /** The workload's commands that started no split. */
+    SPLITS_REFUSED,
     /** Moves that the coordinator started by itself, such as giving a restarted node its partitions back. */
     MOVES,
     EVENTS_NOT_FIRED,

@@ -1,5 +1,6 @@
 package io.cleave.lab.report;
 
+import java.util.Set;
 import static io.cleave.lab.report.Timeline.ALL;
 
 import io.cleave.core.load.Load;
@@ -91,21 +92,39 @@ final class Figures {
         put(Figure.SPLITS_DONE, splitsIn(Phase.DONE));
         put(Figure.SPLITS_ABORTED, splitsIn(Phase.ABORTED));
         put(Figure.SPLITS_OPEN, splitsIn(Phase.INTENT) + splitsIn(Phase.CUTOVER));
+        put(Figure.SPLITS_UNASKED, timeline.splits.stream().filter(SplitHistory::isUnasked).count());
+        put(Figure.SPLITS_REFUSED, run.splits().stream().filter(command -> command.id() < 0).count());
+        List<SplitHistory> all = SplitHistory.allOf(run);
+        List<SplitHistory> loaded = all.stream().filter(this::isUnderTheWorkloadsLoad).toList();
         put(
                 Figure.SPLIT_PAUSE_MS,
-                highest(timeline.splits.stream()
+                highest(loaded.stream()
                         .mapToDouble(story ->
                                 (double) story.last().split().timeline().pauseMicros() / LabClock.MILLISECOND)));
-        put(Figure.MOVES, SplitHistory.allOf(run).size() - timeline.splits.size());
+        put(Figure.MOVES, all.stream().filter(story -> !story.isPolicysSplit() && !isCommanded(story)).count());
         put(Figure.TOPICS_COPIED_TWICE, run.topicsCopiedTwice());
-        put(Figure.LARGEST_CHILD_SHARE, largestChildShare(parts, Load::appends));
-        put(Figure.LARGEST_CHILD_BYTE_SHARE, largestChildShare(parts, Load::bytesIn));
-        put(Figure.LARGEST_CHILD_READ_SHARE, largestChildShare(parts, Load::reads));
+        Set<Long> judged = loaded.stream().map(SplitHistory::id).collect(Collectors.toSet());
+        List<Findings.ChildTraffic> children = parts.stream()
+                .flatMap(part -> part.childTraffic().stream())
+                .filter(child -> judged.contains(child.split()))
+                .toList();
+        put(Figure.LARGEST_CHILD_SHARE, largestChildShare(children, Load::appends));
+        put(Figure.LARGEST_CHILD_BYTE_SHARE, largestChildShare(children, Load::bytesIn));
+        put(Figure.LARGEST_CHILD_READ_SHARE, largestChildShare(children, Load::reads));
     }
 
-    private static double largestChildShare(List<Findings> parts, ToDoubleFunction<Load> amount) {
-        Map<Long, Map<Long, Double>> bySplitAndChild = parts.stream()
-                .flatMap(part -> part.childTraffic().stream())
+    private boolean isCommanded(SplitHistory story) {
+        return run.splits().stream().anyMatch(command -> command.id() == story.id());
+    }
+
+    /** Writing the topics' history and reading it back are other loads, to which Cleave may answer too. */
+    private boolean isUnderTheWorkloadsLoad(SplitHistory story) {
+        return isCommanded(story)
+                || (story.isPolicys() && story.beganAt() >= timeline.warmupStart && story.beganAt() < run.trafficEnd());
+    }
+
+    private static double largestChildShare(List<Findings.ChildTraffic> traffic, ToDoubleFunction<Load> amount) {
+        Map<Long, Map<Long, Double>> bySplitAndChild = traffic.stream()
                 .collect(Collectors.groupingBy(
                         Findings.ChildTraffic::split,
                         Collectors.toMap(

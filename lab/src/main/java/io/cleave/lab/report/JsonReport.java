@@ -40,6 +40,7 @@ final class JsonReport {
         report.timeTables.forEach(grid -> GridFormats.addTo(tables, grid));
         addEvents(report.timeline, json.putArray("events"));
         addSplits(report.timeline, json.putArray("splits"));
+        addUnasked(report.timeline, json.putArray("unasked"));
         addEvictions(report.timeline, json.putArray("evicted"));
         addProcesses(report.timeline, json.putArray("processes"));
         addSeconds(report.timeline, json.putArray("seconds"));
@@ -66,6 +67,23 @@ final class JsonReport {
                         .ifPresent(at -> split.put(phase.name().toLowerCase(Locale.ROOT) + "_s", moment(timeline, at)));
             }
             split.put("topics_moved", story.last().split().movingTopics());
+        }
+    }
+
+    private static void addUnasked(Timeline timeline, ArrayNode changes) {
+        for (Unasked unasked : timeline.unasked) {
+            ObjectNode change = changes.addObject()
+                    .put("id", unasked.split().id())
+                    .put("kind", unasked.kind())
+                    .put("partition", unasked.split().parent())
+                    .put("from", unasked.split().source().node());
+            unasked.destinations().forEach(change.putArray("to")::add);
+            change.put("topics_moved", unasked.split().movingTopics())
+                    .put("began_s", rounded(unasked.beganS()))
+                    .put("took_s", rounded(unasked.tookS()))
+                    .put("pause_ms", rounded(unasked.pauseMs()))
+                    .put("phase", unasked.split().phase().name().toLowerCase(Locale.ROOT))
+                    .put("why", unasked.why());
         }
     }
 

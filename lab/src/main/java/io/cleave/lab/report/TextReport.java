@@ -1,5 +1,7 @@
 package io.cleave.lab.report;
 
+import io.cleave.core.table.Split;
+import java.util.stream.Collectors;
 import static io.cleave.lab.report.Numbers.text;
 
 import io.cleave.lab.history.LabClock;
@@ -15,6 +17,7 @@ import java.util.function.Predicate;
 final class TextReport {
     private static final int WORST_SECONDS = 5;
     private static final int EVICTIONS_SHOWN = 8;
+    private static final int UNASKED_SHOWN = 12;
     private static final int WIDTH = 110;
 
     private TextReport() {}
@@ -44,6 +47,7 @@ final class TextReport {
                                 text(row.lateWorst()))));
         lines.add("");
         report.timeTables.forEach(grid -> lines.add(GridFormats.text(grid)));
+        lines.addAll(unasked(timeline));
         timeline.evictions.stream()
                 .sorted(Comparator.comparing(eviction -> !eviction.isFalse()))
                 .limit(EVICTIONS_SHOWN)
@@ -78,6 +82,21 @@ final class TextReport {
                 + waits("before split", new Span(0, splitting.first()), timeline)
                 + waits("during", splitting, timeline)
                 + waits("after", new Span(splitting.end(), timeline.whole().end()), timeline);
+    }
+
+    /** The rebalancer's moves are the first to be left out, and then those before the clock started. */
+    private static List<String> unasked(Timeline timeline) {
+        List<String> lines = timeline.unasked.stream()
+                .sorted(Comparator.comparing((Unasked each) -> each.split().kind() == Split.Kind.REBALANCE)
+                        .thenComparing(each -> each.beganS() < 0))
+                .limit(UNASKED_SHOWN)
+                .sorted(Comparator.comparingDouble(Unasked::beganS))
+                .map(each -> "at %s s, %s".formatted(text(each.beganS()), each.describe()))
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (timeline.unasked.size() > lines.size()) {
+            lines.add("and %,d more unasked changes, which the JSON report lists".formatted(timeline.unasked.size() - lines.size()));
+        }
+        return lines;
     }
 
     private static String describe(Eviction eviction, Timeline timeline) {

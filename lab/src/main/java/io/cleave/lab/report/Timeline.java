@@ -39,6 +39,8 @@ final class Timeline {
     final RunRecord run;
     final List<SplitHistory> splits;
     final List<Eviction> evictions;
+    final List<Unasked> unasked;
+    final long warmupStart;
     final List<Row> rows;
     final Imbalance imbalance;
 
@@ -49,10 +51,11 @@ final class Timeline {
 
     Timeline(Workload workload, RunRecord run, List<Findings> parts) {
         this.run = run;
-        // Moves that the coordinator started by itself are no part of the workload's figures.
         splits = SplitHistory.commandedIn(run);
         watched = workload.topics().hot().isEmpty() ? ALL : List.of(Of.HOT);
         evictions = Eviction.allOf(run);
+        unasked = Unasked.allOf(this);
+        warmupStart = run.clockStart() - LabClock.micros(workload.traffic().warmup());
         imbalance = new Imbalance(run, parts);
         waits = new Waits(run);
         parts.forEach(part -> waits.add(part.seconds()));
@@ -153,7 +156,7 @@ final class Timeline {
         return run.splits().stream()
                 .filter(command -> command.id() == split.id())
                 .findFirst()
-                .orElse(new SplitCommand(split.id(), split.steps().get(0).seenAt(), endedAt));
+                .orElse(new SplitCommand(split.id(), split.beganAt(), endedAt));
     }
 
     /** A refused command ends at once, and a split that was left open lasts at least to the end of traffic. */

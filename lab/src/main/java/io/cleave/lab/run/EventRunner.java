@@ -1,5 +1,10 @@
 package io.cleave.lab.run;
 
+import io.cleave.core.table.Policy;
+import io.cleave.lab.agent.Gates;
+import io.cleave.lab.workload.Event;
+import java.util.Set;
+import java.util.HashSet;
 import io.cleave.core.table.Split;
 import io.cleave.lab.fault.Fault;
 import io.cleave.lab.fault.RoleAssignment;
@@ -33,6 +38,7 @@ final class EventRunner implements AutoCloseable {
     private final HotTargets hotTargets;
     private final ProgressLog progress;
     private final PartRole duty;
+    private final List<Event> events;
     private final List<EventState> cues;
     private final long seed;
     private final long clockStart;
@@ -51,7 +57,8 @@ final class EventRunner implements AutoCloseable {
         this.operator = operator;
         hotTargets = new HotTargets(stage.history().session(), operator::heat, duty);
         this.progress = progress;
-        this.cues = workload.events().stream().map(EventState::new).toList();
+        this.events = workload.events();
+        this.cues = events.stream().map(EventState::new).toList();
         this.seed = workload.seed();
         this.clockStart = clockStart;
         this.trafficEnd = clockStart + LabClock.micros(workload.traffic().duration());
@@ -75,12 +82,19 @@ final class EventRunner implements AutoCloseable {
 
     /** Returns when the last event has fired, or when one no longer can. */
     void play() throws InterruptedException {
+        try (Gates gates = new Gates(stage.cluster().folder())) {
+            play(gates);
+            LabClock.sleepUntil(LabClock.now() + duty.grace());
+        }
+    }
+
+    private void play(Gates gates) throws InterruptedException {
         long previous = clockStart;
         for (int i = 0; i < cues.size(); i++) {
             EventState state = cues.get(i);
             long dueAt = Triggers.dueAt(state.event().trigger(), clockStart, previous) - duty.lagOf(state.event());
             stage.history().setUrgent(state.event().trigger() instanceof Trigger.AtPhase);
-            boolean fired = state.firedAt() != RunRecord.NEVER || play(state, seed * 1000 + i, dueAt);
+            boolean fired = state.firedAt() != RunRecord.NEVER || play(state, seed * 1000 + i, dueAt, gates);
             stage.history().setUrgent(false);
             if (!fired) {
                 return;
@@ -96,13 +110,25 @@ final class EventRunner implements AutoCloseable {
         background.awaitTermination(Math.max(OVERTIME, left), TimeUnit.MICROSECONDS);
     }
 
+    /** Gives the changes that Cleave has begun by itself as long to end as the workload's own get. */
+    void awaitUnasked() throws InterruptedException {
+        List<Long> open = stage.history().view().table().openSplits().stream()
+                .filter(split -> split.terms().requestedBy().equals(Policy.NAME))
+                .map(Split::id)
+                .toList();
+        stage.history()
+                .await(
+                        view -> view.table().openSplits().stream().noneMatch(split -> open.contains(split.id())),
+                        trafficEnd + OVERTIME);
+    }
+
     List<Happening> happenings() {
         return cues.stream()
                 .map(state -> state.happening(stage.history().commits()))
                 .toList();
     }
 
-    private boolean play(EventState state, long draw, long dueAt) throws InterruptedException {
+    private boolean play(EventState state, long draw, long dueAt, Gates gates) throws InterruptedException {
         Action action = state.event().action();
         // A phase may last only milliseconds, so the fault is aimed beforehand, and again only if the cast changes.
         boolean aimAhead = state.event().trigger() instanceof Trigger.AtPhase;
@@ -115,6 +141,7 @@ final class EventRunner implements AutoCloseable {
             TableHistory.View view = stage.history().view();
             Optional<Operator.Order> order = operator.newest();
             Optional<Split> newest = order.flatMap(asked -> asked.in(view));
+            gates.shutOnly(gatesAt(now, state, order));
             Triggers.Verdict verdict = duty.verdictOn(state.event(), newest, now >= dueAt);
             boolean fire = verdict == Triggers.Verdict.FIRE;
             // Finding the hot targets takes too long for a phase, which strikes those of the second before it. Looking
@@ -148,6 +175,16 @@ final class EventRunner implements AutoCloseable {
         }
     }
 
+    /** Those that this event and the later ones need, and that other parts may still need for the ones just played. */
+    private Set<Gates.Gate> gatesAt(long now, EventState next, Optional<Operator.Order> newest) {
+        Set<Gates.Gate> gates = new HashSet<>();
+        int from = cues.indexOf(next);
+        do {
+            gates.addAll(MidSplit.gatesFor(events, from, newest.map(Operator.Order::key), i -> keyOf(cues.get(i))));
+        } while (--from >= 0 && now < cues.get(from).firedAt() + duty.grace());
+        return gates;
+    }
+
     private void strike(EventState state, Fault fault, Optional<Split> newest) {
         fault.strike().run();
         long landed = LabClock.now();
@@ -173,9 +210,10 @@ final class EventRunner implements AutoCloseable {
             tell(state, stage.cluster().addNode().name());
         } else if (state.event().action() instanceof Action.Split split) {
             Operator.Order order = operator.draft(keyOf(state), state.firedAt());
+            boolean held = MidSplit.mustBeHeld(events, cues.indexOf(state));
             if (duty.operates()) {
                 inBackground(state, () -> {
-                    tell(state, operator.send(order, split, draw, trafficEnd));
+                    tell(state, operator.send(order, split, held, draw, trafficEnd));
                     operator.awaitEnd(order, trafficEnd + OVERTIME);
                     order.in(stage.history().view())
                             .ifPresent(last -> say("split " + last.id() + " is " + last.phase()));

@@ -76,6 +76,11 @@ final class EventState {
                 String how = detail + MARGIN + "%.0f ms after the split had ended".formatted(late / 1e3);
                 return new Happening(action.word(), how, true, firedAt, endedAt);
             }
+            long afterCopy = firedAt - Triggers.leftAt(Phase.INTENT, split, history);
+            if (at.share() < 1 && afterCopy > 0) {
+                String how = detail + MARGIN + "%.0f ms into the cutover".formatted(afterCopy / 1e3);
+                return new Happening(action.word(), how, true, firedAt, endedAt);
+            }
         }
         return new Happening(action.word(), detail, action.isFault(), firedAt, endedAt);
     }

@@ -100,6 +100,7 @@ public final class LabRun {
             }
             progress.say("reading every topic back");
             load.readBack();
+            runner.awaitUnasked();
             return new RunRecord(
                     clockStart,
                     trafficEnd,

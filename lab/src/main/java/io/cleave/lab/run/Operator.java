@@ -44,6 +44,10 @@ final class Operator {
             this.askedAt = askedAt;
         }
 
+        String key() {
+            return key;
+        }
+
         Optional<Split> in(TableHistory.View view) {
             return Optional.ofNullable(view.splits().get(key));
         }
@@ -93,7 +97,7 @@ final class Operator {
      * Says what the answer was, after waiting out the changes that Cleave has begun by itself. Throws {@link AdminException} if
      * there was none.
      */
-    String send(Order order, Action.Split what, long seed, long deadline) throws InterruptedException {
+    String send(Order order, Action.Split what, boolean held, long seed, long deadline) throws InterruptedException {
         order.sent = true;
         while (true) {
             TableHistory.View view = history.view();
@@ -101,12 +105,11 @@ final class Operator {
             boolean mayWait = LabClock.now() < deadline;
             if (!mayWait || !subject.mustWait(view.table())) {
                 try {
-                    SplitView split = admin.startSplit(subject.order().withKey(order.key));
-                    String pace = subject.piece() && what.topicsPerSecond() > 0
-                            ? ", at %d topics a second"
-                                    .formatted(subject.order().topicsPerSecond())
+                    SplitView split = admin.startSplit(subject.order(order.key, held));
+                    String pace = subject.pace() != what.topicsPerSecond()
+                            ? ", at %d topics a second".formatted(subject.pace())
                             : "";
-                    return "partition %d, as split %d%s".formatted(split.parent(), split.id(), pace);
+                    return "partition %d, as split %d%s".formatted(split.parent(), split.id(), pace + (held ? ", held" : ""));
                 } catch (AdminException e) {
                     if (!mayWait || !e.isFinal() || !wasOvertaken(subject)) {
                         order.refused = e.isFinal();

@@ -27,6 +27,11 @@ record PartRole(boolean operates, boolean alone) {
         return alone || !event.action().isFault() || event.trigger() instanceof Trigger.AtPhase ? 0 : LAG;
     }
 
+    /** How long after its own strike a part keeps a split in its phase, so that the others can strike too. */
+    long grace() {
+        return alone ? 0 : LAG;
+    }
+
     /** A part that saw a phase too late carries on, since the part whose turn it was may have been in time. */
     Triggers.Verdict verdictOn(Event event, Optional<Split> newest, boolean due) {
         Triggers.Verdict verdict = Triggers.judge(event.trigger(), newest, due);

@@ -9,7 +9,6 @@ import io.cleave.lab.cluster.CoreAssignment;
 import io.cleave.lab.cluster.Fleet;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.lab.cluster.ServerProcess;
-import io.cleave.lab.fault.Faults;
 import io.cleave.lab.fault.Starvation;
 import io.cleave.lab.history.LabClock;
 import io.cleave.lab.history.RunRecord;
@@ -102,7 +101,7 @@ public final class PartRun {
         PartFiles.write(diaryFile(), earlier);
         Path folder = terms.folder().resolve("cluster");
         try (RunningCluster stage = RunningCluster.of(LocalCluster.startPart(
-                folder, terms.spec(), terms.fleet(), fresh, Faults.jvmOptions(workload.events(), folder)))) {
+                folder, terms.spec(), terms.fleet(), fresh, RunningCluster.jvmOptions(workload, folder)))) {
             List<ServerProcess> own = stage.cluster().processes().stream()
                     .filter(ServerProcess::isHere)
                     .toList();
@@ -152,6 +151,7 @@ public final class PartRun {
                 progress.say("reading this part's topics back");
                 outcomeOf(sending).orElseThrow().readBack();
             }
+            runner.awaitUnasked();
             List<RunRecord.ProcessUse> use = earlier.completeUse(gauges.use());
             return new RunRecord(
                     clockStart,

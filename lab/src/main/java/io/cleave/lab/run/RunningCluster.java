@@ -1,5 +1,7 @@
 package io.cleave.lab.run;
 
+import io.cleave.lab.agent.Gates;
+import io.cleave.lab.cluster.JvmOptions;
 import io.cleave.core.table.Table;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
@@ -33,9 +35,16 @@ public final class RunningCluster implements AutoCloseable {
                 || workload.events().stream().map(Event::action).anyMatch(Faults::needsSandbox);
     }
 
+    /** What its servers must be started with. Files that they need go into {@code folder}. */
+    static JvmOptions jvmOptions(Workload workload, Path folder) {
+        return new JvmOptions(
+                Faults.jvmOptions(workload.events(), folder),
+                MidSplit.isAwaitedIn(workload.events()) ? Gates.jvmOptions(folder) : List.of());
+    }
+
     /** Returns once the cluster serves. */
     public static RunningCluster start(Workload workload, ClusterSpec spec, Path folder) throws IOException {
-        List<String> options = Faults.jvmOptions(workload.events(), folder);
+        JvmOptions options = jvmOptions(workload, folder);
         if (!needsSandbox(workload)) {
             return new RunningCluster(LocalCluster.start(folder, spec, new LoopbackHosts(), options), null);
         }

@@ -1,5 +1,8 @@
 package io.cleave.lab.run;
 
+import io.cleave.core.table.Child;
+import io.cleave.core.table.Phase;
+import io.cleave.core.table.Policy;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Split;
@@ -13,35 +16,61 @@ import java.util.SplittableRandom;
 /**
  * What a split event asks for in a given table, which Cleave may have changed by itself.
  *
+ * @param name of the partition in the order: its id, or {@code busiest}
  * @param piece whether it is what became of a hot partition that has been divided or merged
+ * @param pace slowed for what division has left, so that it takes as long as the whole would have, and later events still strike
+ *     in mid-split
  */
-record SplitSubject(Partition partition, boolean piece, SplitOrder order) {
+record SplitSubject(Partition partition, String name, boolean piece, int ways, int pace) {
     /** Of the lab's own orders. */
     static final String KEY_PREFIX = "lab-";
 
     static SplitSubject of(Action.Split what, List<Partition> hotPartitions, Table table, Heat heat, long seed) {
         if (what.partition().equals("busiest")) {
-            return new SplitSubject(
-                    busiestIn(HashRange.ALL, table, heat),
-                    false,
-                    SplitOrder.of("busiest", what.ways(), what.topicsPerSecond()));
+            Partition busiest = busiestIn(HashRange.ALL, table, heat);
+            return new SplitSubject(busiest, "busiest", false, what.ways(), paceOf(what, leftUnasked(busiest, table)));
         }
         if (what.partition().equals("random")) {
             List<Partition> all = table.partitions();
             Partition drawn = all.get(new SplittableRandom(seed).nextInt(all.size()));
-            return of(drawn, false, what.ways(), what.topicsPerSecond());
+            return of(drawn, false, what, leftUnasked(drawn, table));
         }
         HashRange hot = hotPartitions
                 .get(Integer.parseInt(what.partition().substring("hot".length())))
                 .range();
         Partition busiest = busiestIn(hot, table, heat);
-        // A piece is paced to take as long as the whole would have, so that later events still strike in mid-split.
         double part = busiest.range().intersection(hot).share() / hot.share();
-        return of(busiest, !busiest.range().equals(hot), what.ways(), (int) Math.ceil(what.topicsPerSecond() * part));
+        return of(busiest, !busiest.range().equals(hot), what, part);
     }
 
-    private static SplitSubject of(Partition partition, boolean piece, int ways, int pace) {
-        return new SplitSubject(partition, piece, SplitOrder.of(Long.toString(partition.id()), ways, pace));
+    private static SplitSubject of(Partition partition, boolean piece, Action.Split what, double part) {
+        return new SplitSubject(partition, Long.toString(partition.id()), piece, what.ways(), paceOf(what, part));
+    }
+
+    private static int paceOf(Action.Split what, double part) {
+        return (int) Math.ceil(what.topicsPerSecond() * part);
+    }
+
+    /** Its size, over what that would be if Cleave had divided nothing by itself. */
+    private static double leftUnasked(Partition partition, Table table) {
+        double part = 1;
+        for (Split split : table.splits()) {
+            if (split.phase() == Phase.DONE && split.terms().requestedBy().equals(Policy.NAME)) {
+                double whole = split.children().stream()
+                        .mapToDouble(child -> child.range().share())
+                        .sum();
+                for (Child child : split.children()) {
+                    if (partition.range().without(child.range()).isEmpty()) {
+                        part *= child.range().share() / whole;
+                    }
+                }
+            }
+        }
+        return part;
+    }
+
+    SplitOrder order(String key, boolean held) {
+        return new SplitOrder(name, ways, null, null, null, null, null, pace, held, key, false);
     }
 
     private static Partition busiestIn(HashRange range, Table table, Heat heat) {

@@ -69,13 +69,13 @@ class SplitSubjectTest {
 
     @Test
     void asksForTheBusiestPieceAtAPaceThatTakesAsLongAsTheWhole() {
-        assertThat(hot0(SEEDED, HOT.range().last()).order())
+        assertThat(hot0(SEEDED, HOT.range().last()).order("", false))
                 .extracting("partition", "topicsPerSecond")
                 .containsExactly("0", 800);
-        assertThat(hot0(DIVIDED, HOT.range().last()).order())
+        assertThat(hot0(DIVIDED, HOT.range().last()).order("", false))
                 .extracting("partition", "topicsPerSecond")
                 .containsExactly("11", 600);
-        assertThat(hot0(DIVIDED, Long.MIN_VALUE).order())
+        assertThat(hot0(DIVIDED, Long.MIN_VALUE).order("", false))
                 .extracting("partition", "topicsPerSecond")
                 .containsExactly("10", 200);
     }

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 
 /** When half, 90% and the last had ended each phase of a split, and of the failover or restart after each fault. */
 final class PhaseTables {
-    /** The policy may make hundreds. */
+    /** Cleave may make hundreds, so the workload's own come first. */
     private static final int SPLITS_SHOWN = 4;
 
     private record Step(Commit commit, Split split) {}
@@ -40,7 +40,9 @@ final class PhaseTables {
     }
 
     Stream<Grid> ofSplits() {
-        return SplitHistory.commandedIn(run).stream().limit(SPLITS_SHOWN).map(split -> ofSplit(split.id()));
+        return SplitHistory.commandedIn(run).stream()
+                .sorted(Comparator.comparing(SplitHistory::isUnasked).thenComparing(split -> split.beganAt() < run.clockStart()))
+                .limit(SPLITS_SHOWN).map(split -> ofSplit(split.id()));
     }
 
     private Grid ofSplit(long id) {
@@ -57,7 +59,7 @@ final class PhaseTables {
                 .map(RunRecord.SplitCommand::askedAt)
                 .findFirst();
         long since = askedAt.orElse(Milestones.timeOf(steps.get(0).commit()));
-        Phases phases = new Phases("split", "Split " + id, askedAt.isPresent() ? "its command" : "its intent", since);
+        Phases phases = new Phases("split", (askedAt.isPresent() ? "Split " : "Unasked split ") + id, askedAt.isPresent() ? "its command" : "its intent", since);
         phases.add("the intent is committed", first(steps, split -> true));
         List<Child> moving = steps.get(0).split().moving();
         phases.add(
