@@ -1,5 +1,7 @@
 package io.cleave.lab.check;
 
+import io.cleave.core.table.Policy;
+import java.util.stream.LongStream;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Change;
@@ -145,6 +147,16 @@ public final class Script {
 
     public Script done(long millis) {
         return commit(millis, split(Phase.DONE, 10), put(LOWER, TWO, ringVersion));
+    }
+
+    /** A change that Cleave began by itself, of the upper half. Only its record is written. */
+    public Script unasked(long millis, long id, Phase phase, int ways, long pauseMs) {
+        List<Child> children = LongStream.range(0, ways)
+                .mapToObj(way -> new Child(10 * id + way, UPPER, THREE, Incarnation.NONE, 10, 10, 1))
+                .toList();
+        Split.Terms terms = new Split.Terms(0, false, -1, Policy.NAME, "");
+        Split.Timeline timeline = new Split.Timeline(0, 0, 0, 1000 * pauseMs, "");
+        return commit(millis, "its appends queue", new Change.PutSplit(new Split(id, 0, ONE, phase, children, terms, 0, timeline)));
     }
 
     static Change split(Phase phase, long copied) {

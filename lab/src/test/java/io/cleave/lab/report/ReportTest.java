@@ -1,5 +1,6 @@
 package io.cleave.lab.report;
 
+import io.cleave.core.table.Phase;
 import static io.cleave.lab.check.Script.at;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -73,6 +74,27 @@ class ReportTest {
         assertThat(report.figure(Figure.FALSE_EVICTIONS)).isEqualTo(1);
         assertThat(report.summary())
                 .contains("300 ms after its fault", "FALSELY; the worst wait then was 70", "never came back");
+    }
+
+    @Test
+    void listsWhatCleaveDidUnaskedAndCountsWhatItDidUnderTheWorkloadsLoad() {
+        traffic(1, true, 1, second -> 2);
+        run.unasked(40_000, 5, Phase.INTENT, 1, 0).unasked(40_500, 5, Phase.DONE, 1, 70);
+        run.unasked(50_000, 6, Phase.INTENT, 2, 0).unasked(50_100, 6, Phase.DONE, 2, 30);
+        // These two answer the read-back.
+        run.unasked(101_000, 7, Phase.INTENT, 2, 0).unasked(101_100, 7, Phase.DONE, 2, 900);
+        run.unasked(102_000, 8, Phase.INTENT, 2, 0);
+        Report report = report("");
+
+        assertThat(report.figure(Figure.SPLITS_DONE)).isEqualTo(2);
+        assertThat(report.figure(Figure.SPLITS_UNASKED)).isEqualTo(1);
+        assertThat(report.figure(Figure.SPLITS_OPEN)).isZero();
+        assertThat(report.figure(Figure.MOVES)).isEqualTo(1);
+        assertClose(report, Figure.SPLIT_S, 1.5);
+        assertClose(report, Figure.SPLIT_PAUSE_MS, 70);
+        assertThat(report.summary())
+                .containsPattern("at 40\\S* s, unasked move of 10 topics from node 1 to 3, in 0.5.* 70\\S* ms: its appends queue")
+                .containsPattern("at 102\\S* s, unasked split .* INTENT");
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.cleave.lab.run;
 
+import java.util.stream.Stream;
+import io.cleave.core.table.Policy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.ring.HashRange;
@@ -78,6 +80,25 @@ class SplitSubjectTest {
         assertThat(hot0(DIVIDED, Long.MIN_VALUE).order("", false))
                 .extracting("partition", "topicsPerSecond")
                 .containsExactly("10", 200);
+    }
+
+    @Test
+    void slowsTheBusiestPartitionsPaceOnlyForWhatCleaveHasDivided() {
+        for (String author : List.of(Policy.NAME, "operator")) {
+            List<Child> children = DIVIDED.partitions().subList(0, 2).stream()
+                    .map(child -> new Child(child.id(), child.range(), Incarnation.NONE, Incarnation.NONE, 1, 1, 0))
+                    .toList();
+            Split.Terms terms = new Split.Terms(0, false, Split.Terms.NO_NEIGHBOUR, author, "");
+            Split.Timeline never = new Split.Timeline(0, 0, 0, 0, "");
+            Table table = after(
+                    DIVIDED,
+                    Stream.of(Phase.INTENT, Phase.CUTOVER, Phase.DONE)
+                            .map(phase -> new Change.PutSplit(new Split(9, HOT.id(), Incarnation.NONE, phase, children, terms, 0, never)))
+                            .toArray(Change[]::new));
+
+            assertThat(SplitSubject.of(new Action.Split("busiest", 2, 800), List.of(), table, Heat.NONE, 1).pace())
+                    .isEqualTo(author.equals(Policy.NAME) ? 200 : 800);
+        }
     }
 
     @Test
