@@ -94,7 +94,11 @@ public final class GateAgent implements ClassFileTransformer {
                         String agent = Type.getInternalName(GateAgent.class);
                         super.visitVarInsn(Opcodes.ALOAD, 1);
                         super.visitMethodInsn(
-                                Opcodes.INVOKESTATIC, agent, "afterWrite", "(" + VERDICT + COMMIT + ")" + VERDICT, false);
+                                Opcodes.INVOKESTATIC,
+                                agent,
+                                "afterWrite",
+                                "(" + VERDICT + COMMIT + ")" + VERDICT,
+                                false);
                     }
                     super.visitInsn(code);
                 }

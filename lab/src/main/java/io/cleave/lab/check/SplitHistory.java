@@ -2,6 +2,7 @@ package io.cleave.lab.check;
 
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Change;
+import io.cleave.core.table.Child;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Policy;
 import io.cleave.core.table.Split;
@@ -28,8 +29,8 @@ public record SplitHistory(long id, List<Step> steps) {
     /** The splits that the workload asked for, and those that Cleave began before the end of traffic, without moves and merges. */
     public static List<SplitHistory> commandedIn(RunRecord run) {
         return allOf(run).stream()
-                .filter(story ->
-                        (story.isPolicysSplit() && story.beganAt() < run.trafficEnd()) || run.splits().stream().anyMatch(command -> command.id() == story.id()))
+                .filter(story -> (story.isPolicysSplit() && story.beganAt() < run.trafficEnd())
+                        || run.splits().stream().anyMatch(command -> command.id() == story.id()))
                 .toList();
     }
 
@@ -38,7 +39,8 @@ public record SplitHistory(long id, List<Step> steps) {
         for (SeenCommit seen : run.commits()) {
             Ownership.changesOf(seen, Change.PutSplit.class)
                     .forEach(put -> steps.computeIfAbsent(put.split().id(), id -> new ArrayList<>())
-                            .add(new Step(seen.seenAt(), put.split(), seen.commit().why())));
+                            .add(new Step(
+                                    seen.seenAt(), put.split(), seen.commit().why())));
         }
         return steps.entrySet().stream()
                 .map(each -> new SplitHistory(each.getKey(), each.getValue()))
@@ -74,6 +76,21 @@ public record SplitHistory(long id, List<Step> steps) {
                 .filter(step -> step.split().phase() == phase)
                 .mapToLong(Step::seenAt)
                 .findFirst();
+    }
+
+    /** The topics whose state had reached a destination that was then replaced, so that it had to reach another. */
+    public long topicsLostWithDestinations() {
+        long lost = 0;
+        for (int step = 1; step < steps.size(); step++) {
+            List<Child> next = steps.get(step).split().children();
+            for (Child child : steps.get(step - 1).split().moving()) {
+                boolean replaced = next.stream()
+                        .anyMatch(same -> same.partition() == child.partition()
+                                && !same.destination().equals(child.destination()));
+                lost += replaced ? child.copied() : 0;
+            }
+        }
+        return lost;
     }
 
     List<Offspring> offspring(long trafficEnd) {

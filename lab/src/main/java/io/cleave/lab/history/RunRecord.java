@@ -14,6 +14,7 @@ import java.util.regex.Pattern;
  * @param commitsAtEnd the same history read afresh after the run, to show that none of it was rewritten; empty if the
  *     store couldn't be read
  * @param nodeRings in order of time, a few a second for each node that is up
+ * @param topicsCopiedTwice by the servers' logs, or {@link #NOT_LOGGED}
  * @param staleWritesRejected table writes that the store rejected for a lower fence
  */
 public record RunRecord(
@@ -31,6 +32,9 @@ public record RunRecord(
 
     /** Stands for a time that never came. */
     public static final long NEVER = -1;
+
+    /** The servers sent no chunks, as when a destination takes each range whole. */
+    public static final long NOT_LOGGED = -1;
 
     /**
      * @param action the event's {@code do}, such as {@code pause} or {@code restart_all}

@@ -1,6 +1,5 @@
 package io.cleave.lab.report;
 
-import java.util.Set;
 import static io.cleave.lab.report.Timeline.ALL;
 
 import io.cleave.core.load.Load;
@@ -17,6 +16,7 @@ import io.cleave.lab.report.Timeline.Span;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
@@ -92,17 +92,32 @@ final class Figures {
         put(Figure.SPLITS_DONE, splitsIn(Phase.DONE));
         put(Figure.SPLITS_ABORTED, splitsIn(Phase.ABORTED));
         put(Figure.SPLITS_OPEN, splitsIn(Phase.INTENT) + splitsIn(Phase.CUTOVER));
-        put(Figure.SPLITS_UNASKED, timeline.splits.stream().filter(SplitHistory::isUnasked).count());
-        put(Figure.SPLITS_REFUSED, run.splits().stream().filter(command -> command.id() < 0).count());
+        put(
+                Figure.SPLITS_UNASKED,
+                timeline.splits.stream().filter(SplitHistory::isUnasked).count());
+        put(
+                Figure.SPLITS_REFUSED,
+                run.splits().stream().filter(command -> command.id() < 0).count());
         List<SplitHistory> all = SplitHistory.allOf(run);
-        List<SplitHistory> loaded = all.stream().filter(this::isUnderTheWorkloadsLoad).toList();
+        List<SplitHistory> loaded =
+                all.stream().filter(this::isUnderTheWorkloadsLoad).toList();
         put(
                 Figure.SPLIT_PAUSE_MS,
                 highest(loaded.stream()
                         .mapToDouble(story ->
                                 (double) story.last().split().timeline().pauseMicros() / LabClock.MILLISECOND)));
-        put(Figure.MOVES, all.stream().filter(story -> !story.isPolicysSplit() && !isCommanded(story)).count());
-        put(Figure.TOPICS_COPIED_TWICE, run.topicsCopiedTwice());
+        put(
+                Figure.MOVES,
+                all.stream()
+                        .filter(story -> !story.isPolicysSplit() && !isCommanded(story))
+                        .count());
+        put(
+                Figure.TOPICS_COPIED_TWICE,
+                run.topicsCopiedTwice() == RunRecord.NOT_LOGGED
+                        ? all.stream()
+                                .mapToLong(SplitHistory::topicsLostWithDestinations)
+                                .sum()
+                        : run.topicsCopiedTwice());
         Set<Long> judged = loaded.stream().map(SplitHistory::id).collect(Collectors.toSet());
         List<Findings.ChildTraffic> children = parts.stream()
                 .flatMap(part -> part.childTraffic().stream())

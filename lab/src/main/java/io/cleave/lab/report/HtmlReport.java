@@ -89,18 +89,19 @@ final class HtmlReport {
         List<Line> lines = new ArrayList<>();
         timeline.run.events().stream()
                 .filter(RunRecord.Happening::fired)
-                .forEach(event -> lines.add(new Line(timeline.secondsAt(event.firedAt()), event.action() + ": " + event.detail())));
+                .forEach(event -> lines.add(
+                        new Line(timeline.secondsAt(event.firedAt()), event.action() + ": " + event.detail())));
         timeline.unasked.forEach(change -> lines.add(new Line(change.beganS(), change.describe())));
         for (SplitHistory split : timeline.splits) {
             for (Phase phase : Phase.values()) {
                 split.firstSeenIn(phase)
-                        .ifPresent(at -> lines.add(new Line(timeline.secondsAt(at), "split " + split.id() + " is in " + phase)));
+                        .ifPresent(at ->
+                                lines.add(new Line(timeline.secondsAt(at), "split " + split.id() + " is in " + phase)));
             }
         }
         return lines.stream()
                 .sorted(Comparator.comparingDouble(Line::at))
-                .map(line -> String.format(
-                        Locale.ROOT, "<tr><td>%.3f s<td>%s", line.at(), escape(line.what())))
+                .map(line -> String.format(Locale.ROOT, "<tr><td>%.3f s<td>%s", line.at(), escape(line.what())))
                 .collect(Collectors.joining("\n"));
     }
 }

@@ -1,9 +1,8 @@
 package io.cleave.lab.report;
 
-import io.cleave.core.table.Split;
-import java.util.stream.Collectors;
 import static io.cleave.lab.report.Numbers.text;
 
+import io.cleave.core.table.Split;
 import io.cleave.lab.history.LabClock;
 import io.cleave.lab.history.RunRecord;
 import io.cleave.lab.report.Timeline.Row;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** The report for a terminal. */
 final class TextReport {
@@ -94,7 +94,8 @@ final class TextReport {
                 .map(each -> "at %s s, %s".formatted(text(each.beganS()), each.describe()))
                 .collect(Collectors.toCollection(ArrayList::new));
         if (timeline.unasked.size() > lines.size()) {
-            lines.add("and %,d more unasked changes, which the JSON report lists".formatted(timeline.unasked.size() - lines.size()));
+            lines.add("and %,d more unasked changes, which the JSON report lists"
+                    .formatted(timeline.unasked.size() - lines.size()));
         }
         return lines;
     }

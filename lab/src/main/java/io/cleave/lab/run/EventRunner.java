@@ -1,11 +1,8 @@
 package io.cleave.lab.run;
 
 import io.cleave.core.table.Policy;
-import io.cleave.lab.agent.Gates;
-import io.cleave.lab.workload.Event;
-import java.util.Set;
-import java.util.HashSet;
 import io.cleave.core.table.Split;
+import io.cleave.lab.agent.Gates;
 import io.cleave.lab.fault.Fault;
 import io.cleave.lab.fault.RoleAssignment;
 import io.cleave.lab.history.LabClock;
@@ -13,10 +10,13 @@ import io.cleave.lab.history.RunRecord;
 import io.cleave.lab.history.RunRecord.Happening;
 import io.cleave.lab.os.Threads;
 import io.cleave.lab.workload.Action;
+import io.cleave.lab.workload.Event;
 import io.cleave.lab.workload.Trigger;
 import io.cleave.lab.workload.Workload;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;

@@ -109,7 +109,8 @@ final class Operator {
                     String pace = subject.pace() != what.topicsPerSecond()
                             ? ", at %d topics a second".formatted(subject.pace())
                             : "";
-                    return "partition %d, as split %d%s".formatted(split.parent(), split.id(), pace + (held ? ", held" : ""));
+                    return "partition %d, as split %d%s"
+                            .formatted(split.parent(), split.id(), pace + (held ? ", held" : ""));
                 } catch (AdminException e) {
                     if (!mayWait || !e.isFinal() || !wasOvertaken(subject)) {
                         order.refused = e.isFinal();

@@ -1,9 +1,9 @@
 package io.cleave.lab.run;
 
-import io.cleave.lab.agent.Gates;
-import io.cleave.lab.cluster.JvmOptions;
 import io.cleave.core.table.Table;
+import io.cleave.lab.agent.Gates;
 import io.cleave.lab.cluster.ClusterSpec;
+import io.cleave.lab.cluster.JvmOptions;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.lab.cluster.LoopbackHosts;
 import io.cleave.lab.fault.Faults;

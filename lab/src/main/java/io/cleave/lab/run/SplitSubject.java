@@ -1,10 +1,10 @@
 package io.cleave.lab.run;
 
+import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Child;
+import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Policy;
-import io.cleave.core.ring.HashRange;
-import io.cleave.core.table.Partition;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
 import io.cleave.lab.traffic.Heat;

@@ -1,7 +1,5 @@
 package io.cleave.lab.check;
 
-import io.cleave.core.table.Policy;
-import java.util.stream.LongStream;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Change;
@@ -13,6 +11,7 @@ import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
+import io.cleave.core.table.Policy;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Tenure;
 import io.cleave.lab.history.Entry;
@@ -28,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * A run written by hand. It starts with nodes 1, 2 and 3, one partition that node 1 owns, and one hot topic in the
@@ -139,6 +139,11 @@ public final class Script {
         return commit(millis, split(Phase.INTENT, 0));
     }
 
+    /** Progress, or a new destination. */
+    public Script copied(long millis, Incarnation destination, long topics) {
+        return commit(millis, split(Phase.INTENT, destination, topics));
+    }
+
     public Script cutover(long millis) {
         ringVersion++;
         return commit(
@@ -156,12 +161,19 @@ public final class Script {
                 .toList();
         Split.Terms terms = new Split.Terms(0, false, -1, Policy.NAME, "");
         Split.Timeline timeline = new Split.Timeline(0, 0, 0, 1000 * pauseMs, "");
-        return commit(millis, "its appends queue", new Change.PutSplit(new Split(id, 0, ONE, phase, children, terms, 0, timeline)));
+        return commit(
+                millis,
+                "its appends queue",
+                new Change.PutSplit(new Split(id, 0, ONE, phase, children, terms, 0, timeline)));
     }
 
     static Change split(Phase phase, long copied) {
+        return split(phase, TWO, copied);
+    }
+
+    private static Change split(Phase phase, Incarnation destination, long copied) {
         List<Child> children = List.of(
-                new Child(2, LOWER, TWO, Incarnation.NONE, 10, copied, 1),
+                new Child(2, LOWER, destination, Incarnation.NONE, 10, copied, 1),
                 new Child(3, UPPER, Incarnation.NONE, Incarnation.NONE, 10, 0, 1));
         return new Change.PutSplit(new Split(
                 1,
@@ -201,7 +213,7 @@ public final class Script {
                 commitsAtEnd,
                 nodeRings,
                 List.of(),
-                0,
+                RunRecord.NOT_LOGGED,
                 0,
                 observations);
     }

@@ -1,6 +1,5 @@
 package io.cleave.lab.report;
 
-import io.cleave.core.table.Phase;
 import static io.cleave.lab.check.Script.at;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.cleave.core.load.Load;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Phase;
 import io.cleave.lab.check.Script;
 import io.cleave.lab.history.Entry;
 import io.cleave.lab.history.RunRecord;
@@ -93,8 +93,23 @@ class ReportTest {
         assertClose(report, Figure.SPLIT_S, 1.5);
         assertClose(report, Figure.SPLIT_PAUSE_MS, 70);
         assertThat(report.summary())
-                .containsPattern("at 40\\S* s, unasked move of 10 topics from node 1 to 3, in 0.5.* 70\\S* ms: its appends queue")
+                .containsPattern(
+                        "at 40\\S* s, unasked move of 10 topics from node 1 to 3, in 0.5.* 70\\S* ms: its appends queue")
                 .containsPattern("at 102\\S* s, unasked split .* INTENT");
+    }
+
+    @Test
+    void countsWhatHadReachedAReplacedDestinationAsCopiedTwice() {
+        Script other = new Script(folder.resolve("other"))
+                .copied(1000, Script.THREE, 0)
+                .copied(2000, Script.THREE, 6)
+                .copied(3000, Script.TWO, 6)
+                .copied(4000, Script.TWO, 9)
+                .cutover(5000)
+                .done(5010);
+
+        assertThat(Report.of(Workload.parse(HOT), other.run(), other.findings()).figure(Figure.TOPICS_COPIED_TWICE))
+                .isEqualTo(6);
     }
 
     @Test

@@ -25,8 +25,8 @@ class MidSplitTest {
 
     @Test
     void aSplitsGatesAreShutBeforeItIsAskedForAndOpenAsItsEventsFire() {
-        List<Event> events = events(
-                SPLIT, "{at_phase: intent" + FAULT, "{at_progress: 0.5" + FAULT, "{at_phase: done" + FAULT);
+        List<Event> events =
+                events(SPLIT, "{at_phase: intent" + FAULT, "{at_progress: 0.5" + FAULT, "{at_phase: done" + FAULT);
 
         assertThat(gates(events, 0, "earlier"))
                 .containsOnly(new Gate("split 0", Phase.INTENT), new Gate("split 0", Phase.CUTOVER));

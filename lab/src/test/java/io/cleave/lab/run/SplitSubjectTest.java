@@ -1,7 +1,5 @@
 package io.cleave.lab.run;
 
-import java.util.stream.Stream;
-import io.cleave.core.table.Policy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.ring.HashRange;
@@ -11,12 +9,14 @@ import io.cleave.core.table.Commit;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
+import io.cleave.core.table.Policy;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
 import io.cleave.lab.traffic.Heat;
 import io.cleave.lab.workload.Action;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SplitSubjectTest {
@@ -93,10 +93,12 @@ class SplitSubjectTest {
             Table table = after(
                     DIVIDED,
                     Stream.of(Phase.INTENT, Phase.CUTOVER, Phase.DONE)
-                            .map(phase -> new Change.PutSplit(new Split(9, HOT.id(), Incarnation.NONE, phase, children, terms, 0, never)))
+                            .map(phase -> new Change.PutSplit(
+                                    new Split(9, HOT.id(), Incarnation.NONE, phase, children, terms, 0, never)))
                             .toArray(Change[]::new));
 
-            assertThat(SplitSubject.of(new Action.Split("busiest", 2, 800), List.of(), table, Heat.NONE, 1).pace())
+            assertThat(SplitSubject.of(new Action.Split("busiest", 2, 800), List.of(), table, Heat.NONE, 1)
+                            .pace())
                     .isEqualTo(author.equals(Policy.NAME) ? 200 : 800);
         }
     }

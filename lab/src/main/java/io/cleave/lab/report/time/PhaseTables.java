@@ -41,8 +41,10 @@ final class PhaseTables {
 
     Stream<Grid> ofSplits() {
         return SplitHistory.commandedIn(run).stream()
-                .sorted(Comparator.comparing(SplitHistory::isUnasked).thenComparing(split -> split.beganAt() < run.clockStart()))
-                .limit(SPLITS_SHOWN).map(split -> ofSplit(split.id()));
+                .sorted(Comparator.comparing(SplitHistory::isUnasked)
+                        .thenComparing(split -> split.beganAt() < run.clockStart()))
+                .limit(SPLITS_SHOWN)
+                .map(split -> ofSplit(split.id()));
     }
 
     private Grid ofSplit(long id) {
@@ -59,7 +61,11 @@ final class PhaseTables {
                 .map(RunRecord.SplitCommand::askedAt)
                 .findFirst();
         long since = askedAt.orElse(Milestones.timeOf(steps.get(0).commit()));
-        Phases phases = new Phases("split", (askedAt.isPresent() ? "Split " : "Unasked split ") + id, askedAt.isPresent() ? "its command" : "its intent", since);
+        Phases phases = new Phases(
+                "split",
+                (askedAt.isPresent() ? "Split " : "Unasked split ") + id,
+                askedAt.isPresent() ? "its command" : "its intent",
+                since);
         phases.add("the intent is committed", first(steps, split -> true));
         List<Child> moving = steps.get(0).split().moving();
         phases.add(
