@@ -107,7 +107,7 @@ final class Operator {
                 try {
                     SplitView split = admin.startSplit(subject.order(order.key, held));
                     String pace = subject.pace() != what.topicsPerSecond()
-                            ? ", at %d topics a second".formatted(subject.pace())
+                            ? ", at %d topics a second".formatted(fitPace(split, subject.paceFor(split.children())))
                             : "";
                     return "partition %d, as split %d%s"
                             .formatted(split.parent(), split.id(), pace + (held ? ", held" : ""));
@@ -119,6 +119,17 @@ final class Operator {
                 }
             }
             history.await(next -> next != view, LabClock.now() + LabClock.SECOND);
+        }
+    }
+
+    /** Returns the pace that it has now. */
+    private int fitPace(SplitView split, int pace) {
+        try {
+            return pace == split.topicsPerSecond()
+                    ? pace
+                    : admin.setPace(split.id(), pace).topicsPerSecond();
+        } catch (AdminException tooLate) {
+            return split.topicsPerSecond();
         }
     }
 

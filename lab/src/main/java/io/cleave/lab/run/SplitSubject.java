@@ -10,6 +10,7 @@ import io.cleave.core.table.Table;
 import io.cleave.lab.traffic.Heat;
 import io.cleave.lab.workload.Action;
 import io.cleave.server.admin.api.SplitOrder;
+import io.cleave.server.admin.api.SplitView;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -67,6 +68,16 @@ record SplitSubject(Partition partition, String name, boolean piece, int ways, i
             }
         }
         return part;
+    }
+
+    /** A piece's load is more lopsided than the whole's, so the cut may move far fewer than an even share of its topics. */
+    int paceFor(List<SplitView.ChildView> children) {
+        double even = children.stream().mapToLong(SplitView.ChildView::topics).sum() * (ways - 1.0) / ways;
+        long moving = children.stream()
+                .filter(SplitView.ChildView::moves)
+                .mapToLong(SplitView.ChildView::topics)
+                .sum();
+        return (int) Math.max(1, pace * moving / Math.max(1, even));
     }
 
     SplitOrder order(String key, boolean held) {

@@ -14,6 +14,8 @@ import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
 import io.cleave.lab.traffic.Heat;
 import io.cleave.lab.workload.Action;
+import io.cleave.server.admin.api.LoadView;
+import io.cleave.server.admin.api.SplitView;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -101,6 +103,15 @@ class SplitSubjectTest {
                             .pace())
                     .isEqualTo(author.equals(Policy.NAME) ? 200 : 800);
         }
+    }
+
+    @Test
+    void slowsAPiecesPaceFurtherIfItsCutMovesFewTopics() {
+        List<SplitView.ChildView> children = List.of(
+                new SplitView.ChildView(1, "", "", false, 0, 900, 0, 0, LoadView.NONE),
+                new SplitView.ChildView(2, "", "", true, 1, 100, 0, 0, LoadView.NONE));
+
+        assertThat(hot0(DIVIDED, Long.MIN_VALUE).paceFor(children)).isEqualTo(40);
     }
 
     @Test
