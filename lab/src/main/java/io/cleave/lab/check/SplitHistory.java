@@ -78,7 +78,7 @@ public record SplitHistory(long id, List<Step> steps) {
                 .findFirst();
     }
 
-    /** The topics whose state had reached a destination that was then replaced, so that it had to reach another. */
+    /** The topics whose state had reached a destination that was then replaced, so that its successor had to read it again. */
     public long topicsLostWithDestinations() {
         long lost = 0;
         for (int step = 1; step < steps.size(); step++) {

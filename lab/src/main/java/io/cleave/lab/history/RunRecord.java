@@ -14,7 +14,6 @@ import java.util.regex.Pattern;
  * @param commitsAtEnd the same history read afresh after the run, to show that none of it was rewritten; empty if the
  *     store couldn't be read
  * @param nodeRings in order of time, a few a second for each node that is up
- * @param topicsCopiedTwice by the servers' logs, or {@link #NOT_LOGGED}
  * @param staleWritesRejected table writes that the store rejected for a lower fence
  */
 public record RunRecord(
@@ -33,9 +32,6 @@ public record RunRecord(
     /** Stands for a time that never came. */
     public static final long NEVER = -1;
 
-    /** The servers sent no chunks, as when a destination takes each range whole. */
-    public static final long NOT_LOGGED = -1;
-
     /**
      * @param action the event's {@code do}, such as {@code pause} or {@code restart_all}
      * @param detail for people: whom it hit, the answer that it got, or why it never fired
@@ -49,6 +45,17 @@ public record RunRecord(
 
         /** Between the machine that strikes and the coordinator's. */
         private static final long CLOCK_SKEW = 100 * LabClock.MILLISECOND;
+
+        private static final String APART = "; one part struck only ";
+
+        /** It fails the run, which still has its figures. */
+        public Happening withOnePartLate(long by) {
+            return new Happening(action, detail + APART + "%.1f s later".formatted(by / 1e6), fault, firedAt, endedAt);
+        }
+
+        public boolean struckApart() {
+            return detail.contains(APART);
+        }
 
         public boolean fired() {
             return firedAt != NEVER;

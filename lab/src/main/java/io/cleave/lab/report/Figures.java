@@ -113,11 +113,8 @@ final class Figures {
                         .count());
         put(
                 Figure.TOPICS_COPIED_TWICE,
-                run.topicsCopiedTwice() == RunRecord.NOT_LOGGED
-                        ? all.stream()
-                                .mapToLong(SplitHistory::topicsLostWithDestinations)
-                                .sum()
-                        : run.topicsCopiedTwice());
+                run.topicsCopiedTwice());
+        put(Figure.TOPICS_READ_TWICE, all.stream().mapToLong(SplitHistory::topicsLostWithDestinations).sum());
         Set<Long> judged = loaded.stream().map(SplitHistory::id).collect(Collectors.toSet());
         List<Findings.ChildTraffic> children = parts.stream()
                 .flatMap(part -> part.childTraffic().stream())

@@ -1,7 +1,6 @@
 package io.cleave.lab.run;
 
 import io.cleave.core.ring.HashRange;
-import io.cleave.lab.history.RunRecord;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -20,11 +19,7 @@ final class FirstCopies {
 
     private FirstCopies() {}
 
-    /**
-     * Where chunks overlap only in part, their topics are taken to be spread evenly, as hashes are.
-     *
-     * @return {@link RunRecord#NOT_LOGGED} if there are no chunks
-     */
+    /** Where chunks overlap only in part, their topics are taken to be spread evenly, as hashes are. */
     static long repeated(List<String> lines) {
         List<Chunk> chunks = lines.stream()
                 .map(LINE::matcher)
@@ -47,7 +42,7 @@ final class FirstCopies {
             }
             reached.merge(chunk.partition(), chunk.last(), Math::max);
         }
-        return chunks.isEmpty() ? RunRecord.NOT_LOGGED : Math.round(repeated);
+        return Math.round(repeated);
     }
 
     private static double width(long first, long last) {

@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -124,15 +123,16 @@ public final class Gathering {
         for (Happening other : accounts) {
             boolean sameVictims =
                     EventState.withoutMargin(other.detail()).equals(EventState.withoutMargin(first.detail()));
-            if (!sameVictims || other.firedAt() - first.firedAt() > SAME_STRIKE) {
+            if (!sameVictims) {
                 String why = "the parts disagreed: %s, and %.1f s later %s"
                         .formatted(first.detail(), (other.firedAt() - first.firedAt()) / 1e6, other.detail());
                 return new Happening(first.action(), why, true, RunRecord.NEVER, RunRecord.NEVER);
             }
         }
-        LongSummaryStatistics ends =
-                accounts.stream().mapToLong(Happening::endedAt).summaryStatistics();
-        return new Happening(first.action(), first.detail(), true, first.firedAt(), ends.getMax());
+        long ended = accounts.stream().mapToLong(Happening::endedAt).max().orElseThrow();
+        long late = accounts.stream().mapToLong(Happening::firedAt).max().orElseThrow() - first.firedAt();
+        Happening fault = new Happening(first.action(), first.detail(), true, first.firedAt(), ended);
+        return late > SAME_STRIKE ? fault.withOnePartLate(late) : fault;
     }
 
     private static boolean namesOwnProcess(PartResult part, int event) {

@@ -213,7 +213,7 @@ public final class Script {
                 commitsAtEnd,
                 nodeRings,
                 List.of(),
-                RunRecord.NOT_LOGGED,
+                0,
                 0,
                 observations);
     }

@@ -99,7 +99,7 @@ class ReportTest {
     }
 
     @Test
-    void countsWhatHadReachedAReplacedDestinationAsCopiedTwice() {
+    void countsWhatHadReachedAReplacedDestinationAsReadTwice() {
         Script other = new Script(folder.resolve("other"))
                 .copied(1000, Script.THREE, 0)
                 .copied(2000, Script.THREE, 6)
@@ -108,8 +108,19 @@ class ReportTest {
                 .cutover(5000)
                 .done(5010);
 
-        assertThat(Report.of(Workload.parse(HOT), other.run(), other.findings()).figure(Figure.TOPICS_COPIED_TWICE))
+        assertThat(Report.of(Workload.parse(HOT), other.run(), other.findings()).figure(Figure.TOPICS_READ_TWICE))
                 .isEqualTo(6);
+    }
+
+    @Test
+    void aFaultThatOnePartStruckLateFailsTheRunAndStillHasItsRecovery() {
+        traffic(1, true, 1, second -> second >= 30 && second < 42 ? 900 : 2);
+        run.events.add(new Happening("restart_all", "every process", true, at(30_000), at(40_000)).withOnePartLate(9_000_000));
+        Report report = report("");
+
+        assertThat(report.exitCode()).isEqualTo(1);
+        assertThat(report.summary()).contains("one part struck only 9.0 s later");
+        assertClose(report, Figure.RECOVERY_S, 2);
     }
 
     @Test

@@ -24,11 +24,16 @@ class GatheringTest {
         Happening first = struck(EventState.withMargin(VICTIMS, 3_200, Phase.CUTOVER), 1_000);
         List<Happening> others = List.of(
                 struck(EventState.withMargin("store-1, store-3", 3_200, Phase.CUTOVER), 1_000),
-                struck(VICTIMS, RunRecord.NEVER),
-                struck(VICTIMS, 5_000_000));
+                struck(VICTIMS, RunRecord.NEVER));
 
         assertThat(others)
                 .noneMatch(other -> Gathering.together(List.of(first, other)).fired());
+    }
+
+    @Test
+    void partsThatStruckSecondsApartAreReported() {
+        assertThat(Gathering.together(List.of(struck(VICTIMS, 1_000), struck(VICTIMS, 5_000_000))).struckApart()).isTrue();
+        assertThat(Gathering.together(List.of(struck(VICTIMS, 1_000), struck(VICTIMS, 500_000))).struckApart()).isFalse();
     }
 
     private static Happening struck(String detail, long at) {

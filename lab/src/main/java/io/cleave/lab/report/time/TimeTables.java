@@ -10,8 +10,8 @@ import java.util.List;
 public final class TimeTables {
     private TimeTables() {}
 
-    /** Without those that would be empty. */
-    public static List<Grid> of(RunRecord run, List<Findings> parts) {
+    /** Without those that would be empty. The window is the seconds from {@code first} to just before {@code end}. */
+    public static List<Grid> of(RunRecord run, List<Findings> parts, int first, int end) {
         Observations seen = run.observations();
         PhaseTables phases = new PhaseTables(run, parts);
         List<Grid> grids =
@@ -21,6 +21,7 @@ public final class TimeTables {
         grids.add(HostTables.ofCores(seen.hosts()));
         grids.add(HostTables.ofWithheld(seen.hosts()));
         grids.add(CulpritTables.ofSlowest(run, parts));
+        grids.add(SlowLoadTable.of(run, parts, first, end));
         grids.add(CulpritTables.ofBlamed(run));
         return grids.stream().filter(grid -> !grid.rows().isEmpty()).toList();
     }

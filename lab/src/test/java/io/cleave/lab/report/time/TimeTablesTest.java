@@ -1,5 +1,7 @@
 package io.cleave.lab.report.time;
 
+import io.cleave.lab.check.Findings;
+import java.util.ArrayList;
 import static io.cleave.lab.check.Script.at;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -60,7 +62,27 @@ class TimeTablesTest {
     }
 
     private List<Grid> tables() {
-        return TimeTables.of(run.run(), List.of(run.findings()));
+        return TimeTables.of(run.run(), List.of(run.findings()), 0, 100);
+    }
+
+    @Test
+    void leavesOutALoadPartOnlyInTheSecondsInWhichItsOrdinaryAppendsWereLateToo(@TempDir Path folder) {
+        List<Findings> parts = new ArrayList<>();
+        for (int part = 0; part < 3; part++) {
+            Script load = new Script(folder.resolve("part-" + part));
+            // Part 0 is slow in second 1, and the hot owner is slow for all in second 2.
+            long starved = part == 0 ? 2000 : 2;
+            load.append(0, 1, 1000, 1000 + starved).append(1, 1, 2000, 2250);
+            load.topic(1, 7, false).append(0, 1, 1000, 1000 + starved).append(1, 1, 2000, 2002);
+            parts.add(load.findings());
+        }
+
+        List<Grid.Row> rows = SlowLoadTable.of(run.run(), parts, 0, 100).rows();
+
+        assertThat(rows.get(0).values().stream().mapToDouble(value -> value).toArray())
+                .containsExactly(new double[] {2000, 2, 100}, within(10.0));
+        assertThat(rows.get(1).values().stream().mapToDouble(value -> value).toArray())
+                .containsExactly(new double[] {250.5, 1, 83.3}, within(0.9));
     }
 
     private static void assertRow(List<Grid> tables, String label, double... expected) {
