@@ -111,10 +111,10 @@ final class Figures {
                 all.stream()
                         .filter(story -> !story.isPolicysSplit() && !isCommanded(story))
                         .count());
+        put(Figure.TOPICS_COPIED_TWICE, run.topicsCopiedTwice());
         put(
-                Figure.TOPICS_COPIED_TWICE,
-                run.topicsCopiedTwice());
-        put(Figure.TOPICS_READ_TWICE, all.stream().mapToLong(SplitHistory::topicsLostWithDestinations).sum());
+                Figure.TOPICS_READ_TWICE,
+                all.stream().mapToLong(SplitHistory::topicsLostWithDestinations).sum());
         Set<Long> judged = loaded.stream().map(SplitHistory::id).collect(Collectors.toSet());
         List<Findings.ChildTraffic> children = parts.stream()
                 .flatMap(part -> part.childTraffic().stream())

@@ -27,7 +27,8 @@ public final class Report {
         name = workload.name();
         timeline = new Timeline(workload, run, parts);
         figures = new Figures(timeline, parts);
-        timeTables = TimeTables.of(run, parts, timeline.window().first(), timeline.window().end());
+        timeTables = TimeTables.of(
+                run, parts, timeline.window().first(), timeline.window().end());
         limits = Limit.allOf(workload, figures);
         violations = Checker.verdict(run, parts, skew);
     }
@@ -71,7 +72,8 @@ public final class Report {
                         failures.add("the event '%s' never fired: %s".formatted(event.action(), event.detail())));
         timeline.run.events().stream()
                 .filter(RunRecord.Happening::struckApart)
-                .forEach(event -> failures.add("the event '%s' wasn't played as written: %s".formatted(event.action(), event.detail())));
+                .forEach(event -> failures.add(
+                        "the event '%s' wasn't played as written: %s".formatted(event.action(), event.detail())));
         if (figure(Figure.UNANSWERED) > 0) {
             failures.add(Numbers.text(figure(Figure.UNANSWERED)) + " appends were never answered");
         }

@@ -115,7 +115,8 @@ class ReportTest {
     @Test
     void aFaultThatOnePartStruckLateFailsTheRunAndStillHasItsRecovery() {
         traffic(1, true, 1, second -> second >= 30 && second < 42 ? 900 : 2);
-        run.events.add(new Happening("restart_all", "every process", true, at(30_000), at(40_000)).withOnePartLate(9_000_000));
+        run.events.add(
+                new Happening("restart_all", "every process", true, at(30_000), at(40_000)).withOnePartLate(9_000_000));
         Report report = report("");
 
         assertThat(report.exitCode()).isEqualTo(1);

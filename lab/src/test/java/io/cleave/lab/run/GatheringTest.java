@@ -32,8 +32,12 @@ class GatheringTest {
 
     @Test
     void partsThatStruckSecondsApartAreReported() {
-        assertThat(Gathering.together(List.of(struck(VICTIMS, 1_000), struck(VICTIMS, 5_000_000))).struckApart()).isTrue();
-        assertThat(Gathering.together(List.of(struck(VICTIMS, 1_000), struck(VICTIMS, 500_000))).struckApart()).isFalse();
+        assertThat(Gathering.together(List.of(struck(VICTIMS, 1_000), struck(VICTIMS, 5_000_000)))
+                        .struckApart())
+                .isTrue();
+        assertThat(Gathering.together(List.of(struck(VICTIMS, 1_000), struck(VICTIMS, 500_000)))
+                        .struckApart())
+                .isFalse();
     }
 
     private static Happening struck(String detail, long at) {

@@ -41,7 +41,9 @@ final class SlowLoadTable {
         }
         List<Histogram> ofAll = new ArrayList<>();
         List<Histogram> ofQuick = new ArrayList<>();
-        for (int second = first; waits.size() > 1 && second < Math.min(end, waits.get(0).seconds()); second++) {
+        for (int second = first;
+                waits.size() > 1 && second < Math.min(end, waits.get(0).seconds());
+                second++) {
             ofAll.add(hotWaits(waits, second));
             ofQuick.add(hotWaits(quickIn(second, waits), second));
         }
@@ -56,7 +58,8 @@ final class SlowLoadTable {
     private static List<Waits> quickIn(int second, List<Waits> parts) {
         double[] late = parts.stream()
                 .map(part -> part.sum(List.of(Waits.Of.OTHER), second, second + 1))
-                .mapToDouble(waits -> waits.getTotalCount() == 0 ? 0 : 1 - waits.getPercentileAtOrBelowValue(LATE) / 100)
+                .mapToDouble(
+                        waits -> waits.getTotalCount() == 0 ? 0 : 1 - waits.getPercentileAtOrBelowValue(LATE) / 100)
                 .toArray();
         double most = new Spread(Arrays.stream(late)).at(0.5) + MORE_LATE_THAN_THE_MEDIAN;
         return IntStream.range(0, late.length)
@@ -72,7 +75,8 @@ final class SlowLoadTable {
     }
 
     private static void addRow(Grid grid, String label, List<Histogram> seconds, long appends) {
-        List<Long> p99s = seconds.stream().map(second -> second.getValueAtPercentile(99)).toList();
+        List<Long> p99s =
+                seconds.stream().map(second -> second.getValueAtPercentile(99)).toList();
         grid.add(
                 label,
                 (double) p99s.stream().mapToLong(p99 -> p99).max().orElseThrow() / LabClock.MILLISECOND,

@@ -1,13 +1,12 @@
 package io.cleave.lab.report.time;
 
-import io.cleave.lab.check.Findings;
-import java.util.ArrayList;
 import static io.cleave.lab.check.Script.at;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.cleave.core.metrics.ClusterWaits;
 import io.cleave.core.metrics.Stages;
+import io.cleave.lab.check.Findings;
 import io.cleave.lab.check.Script;
 import io.cleave.lab.history.Entry;
 import io.cleave.lab.history.Entry.Fate;
@@ -18,6 +17,7 @@ import io.cleave.lab.history.Observations.ThreadTime;
 import io.cleave.lab.history.Observations.WaitsSeen;
 import io.cleave.lab.history.RunRecord;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
