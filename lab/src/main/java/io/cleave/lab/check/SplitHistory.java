@@ -3,6 +3,7 @@ package io.cleave.lab.check;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Child;
+import io.cleave.core.table.Commit;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Policy;
 import io.cleave.core.table.Split;
@@ -20,8 +21,7 @@ public record SplitHistory(long id, List<Step> steps) {
     /** If a split ends later than this before the end of traffic, its children's shares are measured over this. */
     private static final long MIN_TIME_MEASURED = 5 * LabClock.SECOND;
 
-    /** @param why the reason that its commit gives */
-    public record Step(long seenAt, Split split, String why) {}
+    public record Step(long seenAt, Split split, Commit commit) {}
 
     /** A child of a finished split, whose traffic is counted from {@code since} on. */
     record Offspring(long split, long partition, HashRange range, long since) {}
@@ -39,8 +39,7 @@ public record SplitHistory(long id, List<Step> steps) {
         for (SeenCommit seen : run.commits()) {
             Ownership.changesOf(seen, Change.PutSplit.class)
                     .forEach(put -> steps.computeIfAbsent(put.split().id(), id -> new ArrayList<>())
-                            .add(new Step(
-                                    seen.seenAt(), put.split(), seen.commit().why())));
+                            .add(new Step(seen.seenAt(), put.split(), seen.commit())));
         }
         return steps.entrySet().stream()
                 .map(each -> new SplitHistory(each.getKey(), each.getValue()))

@@ -196,13 +196,13 @@ final class Figures {
         if (since == RunRecord.NEVER) {
             return Double.NaN;
         }
-        double before = get(Figure.BEFORE_P99_MS);
+        double before = timeline.undisturbedP99();
         double limit = Double.isNaN(before) ? CALM_FLOOR_MS : Math.max(CALM_FLOOR_MS, 2 * before);
         double from = timeline.secondsAt(since);
         int calm = 0;
         for (int second = (int) from; second < timeline.rows.size(); second++) {
             Timeline.Row row = timeline.rows.get(second);
-            calm = row.p99() >= limit || row.allP99() >= limit ? 0 : calm + 1;
+            calm = row.p99() >= limit || row.allP99() >= limit || row.due() == 0 ? 0 : calm + 1;
             if (calm == CALM_SECONDS) {
                 return Math.max(0, second + 1 - CALM_SECONDS - from);
             }

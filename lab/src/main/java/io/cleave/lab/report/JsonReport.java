@@ -70,20 +70,22 @@ final class JsonReport {
         }
     }
 
-    private static void addUnasked(Timeline timeline, ArrayNode changes) {
+    private static void addUnasked(Timeline timeline, ArrayNode list) {
         for (Unasked unasked : timeline.unasked) {
-            ObjectNode change = changes.addObject()
-                    .put("id", unasked.split().id())
+            ObjectNode json = list.addObject()
                     .put("kind", unasked.kind())
-                    .put("partition", unasked.split().parent())
-                    .put("from", unasked.split().source().node());
-            unasked.destinations().forEach(change.putArray("to")::add);
-            change.put("topics_moved", unasked.split().movingTopics())
                     .put("began_s", rounded(unasked.beganS()))
-                    .put("took_s", rounded(unasked.tookS()))
-                    .put("pause_ms", rounded(unasked.pauseMs()))
-                    .put("phase", unasked.split().phase().name().toLowerCase(Locale.ROOT))
                     .put("why", unasked.why());
+            unasked.change().ifPresent(change -> {
+                json.put("id", change.split().id())
+                        .put("partition", change.split().parent())
+                        .put("from", change.split().source().node());
+                change.destinations().forEach(json.putArray("to")::add);
+                json.put("topics_moved", change.split().movingTopics())
+                        .put("took_s", rounded(change.tookS()))
+                        .put("pause_ms", rounded(change.pauseMs()))
+                        .put("phase", change.split().phase().name().toLowerCase(Locale.ROOT));
+            });
         }
     }
 

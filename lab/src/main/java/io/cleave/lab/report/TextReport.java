@@ -2,7 +2,6 @@ package io.cleave.lab.report;
 
 import static io.cleave.lab.report.Numbers.text;
 
-import io.cleave.core.table.Split;
 import io.cleave.lab.history.LabClock;
 import io.cleave.lab.history.RunRecord;
 import io.cleave.lab.report.Timeline.Row;
@@ -87,8 +86,7 @@ final class TextReport {
     /** The rebalancer's moves are the first to be left out, and then those before the clock started. */
     private static List<String> unasked(Timeline timeline) {
         List<String> lines = timeline.unasked.stream()
-                .sorted(Comparator.comparing((Unasked each) -> each.split().kind() == Split.Kind.REBALANCE)
-                        .thenComparing(each -> each.beganS() < 0))
+                .sorted(Comparator.comparing(Unasked::isRebalancing).thenComparing(each -> each.beganS() < 0))
                 .limit(UNASKED_SHOWN)
                 .sorted(Comparator.comparingDouble(Unasked::beganS))
                 .map(each -> "at %s s, %s".formatted(text(each.beganS()), each.describe()))

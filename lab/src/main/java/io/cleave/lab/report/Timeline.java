@@ -132,6 +132,19 @@ final class Timeline {
                 .orElse(whole());
     }
 
+    /**
+     * The worst second before the first event, among those whose p99 had been answered by then. A cluster that is behind has appends
+     * under way when a fault strikes, and their waits would otherwise pass for normal.
+     */
+    double undisturbedP99() {
+        double firstEvent = run.events().stream()
+                .filter(Happening::fired)
+                .mapToDouble(event -> secondsAt(event.firedAt()))
+                .min()
+                .orElse(Double.POSITIVE_INFINITY);
+        return worstSecond(whole(), row -> row.second() + 1 + row.p99() / 1000 <= firstEvent ? row.p99() : Double.NaN);
+    }
+
     /** Every second that the window touches. */
     Span window() {
         return run.splits().isEmpty()

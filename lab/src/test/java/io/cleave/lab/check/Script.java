@@ -127,9 +127,17 @@ public final class Script {
         return commit(millis, member(new Incarnation(node, commits.size() + 1), true));
     }
 
+    public Script intervene(long millis, String why) {
+        return commit(millis, Policy.NAME, why, List.of());
+    }
+
     private Script commit(long millis, String why, Change... changes) {
-        Commit commit = new Commit(
-                commits.size() + 1, ringVersion, fence, millis, START_MS + millis, "a", why, List.of(changes));
+        return commit(millis, "a", why, List.of(changes));
+    }
+
+    private Script commit(long millis, String who, String why, List<Change> changes) {
+        Commit commit =
+                new Commit(commits.size() + 1, ringVersion, fence, millis, START_MS + millis, who, why, changes);
         commits.add(new SeenCommit(commit, at(millis + 2)));
         return this;
     }

@@ -81,6 +81,7 @@ class ReportTest {
         traffic(1, true, 1, second -> 2);
         run.unasked(40_000, 5, Phase.INTENT, 1, 0).unasked(40_500, 5, Phase.DONE, 1, 70);
         run.unasked(50_000, 6, Phase.INTENT, 2, 0).unasked(50_100, 6, Phase.DONE, 2, 30);
+        run.intervene(60_000, "so the pace is lifted");
         // These two answer the read-back.
         run.unasked(101_000, 7, Phase.INTENT, 2, 0).unasked(101_100, 7, Phase.DONE, 2, 900);
         run.unasked(102_000, 8, Phase.INTENT, 2, 0);
@@ -93,6 +94,7 @@ class ReportTest {
         assertClose(report, Figure.SPLIT_S, 1.5);
         assertClose(report, Figure.SPLIT_PAUSE_MS, 70);
         assertThat(report.summary())
+                .contains("unasked intervention: so the pace is lifted")
                 .containsPattern(
                         "at 40\\S* s, unasked move of 10 topics from node 1 to 3, in 0.5.* 70\\S* ms: its appends queue")
                 .containsPattern("at 102\\S* s, unasked split .* INTENT");
@@ -122,6 +124,22 @@ class ReportTest {
         assertThat(report.exitCode()).isEqualTo(1);
         assertThat(report.summary()).contains("one part struck only 9.0 s later");
         assertClose(report, Figure.RECOVERY_S, 2);
+    }
+
+    @Test
+    void waitsThatAFaultCausedAreNotTakenForNormalThoughTheyBeganBeforeIt() {
+        traffic(1, true, 1, second -> second >= 18 && second < 60 ? 1000 * (60 - second) : 2);
+        run.events.add(new Happening("restart_all", "every process", true, at(20_002), at(22_000)));
+
+        assertClose(report(""), Figure.RECOVERY_S, 38);
+    }
+
+    @Test
+    void secondsWithoutAppendsAreNoRecovery() {
+        traffic(1, true, 10, number -> 2);
+        run.events.add(new Happening("kill", "node-1", true, at(30_000), at(31_000)));
+
+        assertThat(report("").figure(Figure.RECOVERY_S)).isNaN();
     }
 
     @Test

@@ -1,13 +1,12 @@
 package io.cleave.lab.report.time;
 
-import io.cleave.core.table.Change;
 import io.cleave.core.table.Child;
-import io.cleave.core.table.Commit;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
 import io.cleave.lab.check.Findings;
 import io.cleave.lab.check.SplitHistory;
+import io.cleave.lab.check.SplitHistory.Step;
 import io.cleave.lab.history.LabClock;
 import io.cleave.lab.history.RunRecord;
 import io.cleave.lab.history.RunRecord.Happening;
@@ -27,8 +26,6 @@ final class PhaseTables {
     /** Cleave may make hundreds, so the workload's own come first. */
     private static final int SPLITS_SHOWN = 4;
 
-    private record Step(Commit commit, Split split) {}
-
     private final RunRecord run;
     private final List<Findings> parts;
     private final Milestones milestones;
@@ -44,18 +41,12 @@ final class PhaseTables {
                 .sorted(Comparator.comparing(SplitHistory::isUnasked)
                         .thenComparing(split -> split.beganAt() < run.clockStart()))
                 .limit(SPLITS_SHOWN)
-                .map(split -> ofSplit(split.id()));
+                .map(this::ofSplit);
     }
 
-    private Grid ofSplit(long id) {
-        List<Step> steps = new ArrayList<>();
-        for (RunRecord.SeenCommit seen : run.commits()) {
-            for (Change change : seen.commit().changes()) {
-                if (change instanceof Change.PutSplit put && put.split().id() == id) {
-                    steps.add(new Step(seen.commit(), put.split()));
-                }
-            }
-        }
+    private Grid ofSplit(SplitHistory story) {
+        long id = story.id();
+        List<Step> steps = story.steps();
         Optional<Long> askedAt = run.splits().stream()
                 .filter(command -> command.id() == id)
                 .map(RunRecord.SplitCommand::askedAt)
