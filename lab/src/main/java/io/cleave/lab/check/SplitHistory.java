@@ -2,6 +2,8 @@ package io.cleave.lab.check;
 
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Change;
+import io.cleave.core.table.Child;
+import io.cleave.core.table.Commit;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Policy;
 import io.cleave.core.table.Split;
@@ -19,16 +21,16 @@ public record SplitHistory(long id, List<Step> steps) {
     /** If a split ends later than this before the end of traffic, its children's shares are measured over this. */
     private static final long MIN_TIME_MEASURED = 5 * LabClock.SECOND;
 
-    public record Step(long seenAt, Split split) {}
+    public record Step(long seenAt, Split split, Commit commit) {}
 
     /** A child of a finished split, whose traffic is counted from {@code since} on. */
     record Offspring(long split, long partition, HashRange range, long since) {}
 
-    /** Those that the workload or the policy asked for, without the merges and moves that only tidy up. */
+    /** The splits that the workload asked for, and those that Cleave began before the end of traffic, without moves and merges. */
     public static List<SplitHistory> commandedIn(RunRecord run) {
         return allOf(run).stream()
-                .filter(story ->
-                        story.isPolicysSplit() || run.splits().stream().anyMatch(command -> command.id() == story.id()))
+                .filter(story -> (story.isPolicysSplit() && story.beganAt() < run.trafficEnd())
+                        || run.splits().stream().anyMatch(command -> command.id() == story.id()))
                 .toList();
     }
 
@@ -37,17 +39,27 @@ public record SplitHistory(long id, List<Step> steps) {
         for (SeenCommit seen : run.commits()) {
             Ownership.changesOf(seen, Change.PutSplit.class)
                     .forEach(put -> steps.computeIfAbsent(put.split().id(), id -> new ArrayList<>())
-                            .add(new Step(seen.seenAt(), put.split())));
+                            .add(new Step(seen.seenAt(), put.split(), seen.commit())));
         }
         return steps.entrySet().stream()
                 .map(each -> new SplitHistory(each.getKey(), each.getValue()))
                 .toList();
     }
 
-    private boolean isPolicysSplit() {
-        Split split = last().split();
-        return split.terms().requestedBy().equals(Policy.NAME)
-                && split.children().size() > 1;
+    public boolean isPolicysSplit() {
+        return isPolicys() && last().split().children().size() > 1;
+    }
+
+    public boolean isPolicys() {
+        return last().split().terms().requestedBy().equals(Policy.NAME);
+    }
+
+    public boolean isUnasked() {
+        return isPolicys() || last().split().kind() == Split.Kind.REBALANCE;
+    }
+
+    public long beganAt() {
+        return steps.get(0).seenAt();
     }
 
     public Step last() {
@@ -63,6 +75,21 @@ public record SplitHistory(long id, List<Step> steps) {
                 .filter(step -> step.split().phase() == phase)
                 .mapToLong(Step::seenAt)
                 .findFirst();
+    }
+
+    /** The topics whose state had reached a destination that was then replaced, so that its successor had to read it again. */
+    public long topicsLostWithDestinations() {
+        long lost = 0;
+        for (int step = 1; step < steps.size(); step++) {
+            List<Child> next = steps.get(step).split().children();
+            for (Child child : steps.get(step - 1).split().moving()) {
+                boolean replaced = next.stream()
+                        .anyMatch(same -> same.partition() == child.partition()
+                                && !same.destination().equals(child.destination()));
+                lost += replaced ? child.copied() : 0;
+            }
+        }
+        return lost;
     }
 
     List<Offspring> offspring(long trafficEnd) {

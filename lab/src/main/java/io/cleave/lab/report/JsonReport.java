@@ -40,6 +40,7 @@ final class JsonReport {
         report.timeTables.forEach(grid -> GridFormats.addTo(tables, grid));
         addEvents(report.timeline, json.putArray("events"));
         addSplits(report.timeline, json.putArray("splits"));
+        addUnasked(report.timeline, json.putArray("unasked"));
         addEvictions(report.timeline, json.putArray("evicted"));
         addProcesses(report.timeline, json.putArray("processes"));
         addSeconds(report.timeline, json.putArray("seconds"));
@@ -66,6 +67,25 @@ final class JsonReport {
                         .ifPresent(at -> split.put(phase.name().toLowerCase(Locale.ROOT) + "_s", moment(timeline, at)));
             }
             split.put("topics_moved", story.last().split().movingTopics());
+        }
+    }
+
+    private static void addUnasked(Timeline timeline, ArrayNode list) {
+        for (Unasked unasked : timeline.unasked) {
+            ObjectNode json = list.addObject()
+                    .put("kind", unasked.kind())
+                    .put("began_s", rounded(unasked.beganS()))
+                    .put("why", unasked.why());
+            unasked.change().ifPresent(change -> {
+                json.put("id", change.split().id())
+                        .put("partition", change.split().parent())
+                        .put("from", change.split().source().node());
+                change.destinations().forEach(json.putArray("to")::add);
+                json.put("topics_moved", change.split().movingTopics())
+                        .put("took_s", rounded(change.tookS()))
+                        .put("pause_ms", rounded(change.pauseMs()))
+                        .put("phase", change.split().phase().name().toLowerCase(Locale.ROOT));
+            });
         }
     }
 
