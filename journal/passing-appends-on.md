@@ -42,7 +42,7 @@ The wait comes once for each partition, when the client turns, and not during th
 2. By reading, a client can hear that a range has returned before its owner does, which then passes the batch to the source. Such a batch now rests for 75 ms, and a source that knows of the cutover takes none.
 3. At first every batch that came during such a return counted as the new tenure's. One seed in 100 then broke the order after a lost message. Now only those of the last 75 ms do.
 
-What stays ambiguous is a client that turns away from a node just as the range returns there. The simulation leaves those topics out of its check of order.
+A client that turns away from a node just as the range returns there was at first left out of the check. [Timestamps now decide that](bugs/plain-producers-reorder-in-moves.md).
 
 ## What was deleted
 
@@ -86,6 +86,5 @@ Independent testing ran 18 producers and five groups of five libraries on four n
 ## What comes next
 
 1. Profile the split's second, and rehearse a lane in the warm-up if the guess holds.
-2. Apply [the test of stopped nodes](patches/test-stopped-nodes.patch), once it has passed ten times. It has passed once as it stands. Its first set-up kept the coordinator from seeing a node off, so that stop was a crash, and the test failed.
-3. Time librdkafka on 12 and 30 nodes. Try TLS, a saturating producer, many producers with one id, and an upgrade. kafka-python 2.3 has been tested only with requests like its own.
-4. A frozen process still holds its direct clients for their whole timeout. Only something outside it can close its sockets. A helper that is given a copy of each over a Unix socket could shut them down without any privilege, but Java 17 can't pass descriptors without native code.
+2. Time librdkafka on 12 and 30 nodes. Try TLS, a saturating producer, many producers with one id, and an upgrade. kafka-python 2.3 has been tested only with requests like its own.
+3. A frozen process still holds its direct clients for their whole timeout. Only something outside it can close its sockets. A helper that is given a copy of each over a Unix socket could shut them down without any privilege, but Java 17 can't pass descriptors without native code.

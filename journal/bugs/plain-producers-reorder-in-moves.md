@@ -51,6 +51,17 @@ kafka-python 2.3 gets the same treatment, but wasn't run.
 
 **The third fix** has a live former owner [pass the batches on](../passing-appends-on.md). It replaced the first fix, and left the second only for former owners that refuse.
 
+**The fourth fix** is for a partition that returns to a node, which unasked moves make common. A client that turned away just then had batches held at both nodes, and the earlier tenure's went first, although they were the later ones.
+The simulation had left such topics out of its check. With them in, 7 of 100 seeds broke the order. The two nodes now compare the batches' timestamps, which by default come from the producer's own clock, and 1,100 seeds kept the order.
+
+| option | verdict |
+| --- | --- |
+| Always let the returned node go first. | A sparse partition's first batch can reach the other node just before the client turns back. |
+| Compare when the batches arrived. | It gives up the 75 ms that the network is allowed. |
+| Withhold the leader around a return. | It costs every such client a wait, and a node with an old table defeats it. |
+| Never move a range back within six minutes. | Three nodes would soon have no destination, and operators could still do it. |
+| **Compare the timestamps.** | Chosen. An application whose own timestamps fall can now lose its order when it turns *to* a returned node too: 6 of about 150 such seeds did. |
+
 **Tests.** `PassingSimulationTest`, `ConstantMovesIT`, and `NewLeadersTest`, whose last test is expected to fail.
 
-Known issue: A directly connected producer without idempotence, such as librdkafka's by default, can store records out of order after a fault: after a crash, when an owner stays frozen or is cut off, or when the network holds a batch for over 75 ms just as the producer turns to a new leader. Without a fault, it must turn away from a node within 75 ms of the partition's return there. kafka-python 2.3 has also done it through a gateway, in an outage. Set `enable.idempotence=true`, or at least use a gateway.
+Known issue: A directly connected producer without idempotence, such as librdkafka's by default, can store records out of order after a fault: after a crash, when an owner stays frozen or is cut off, or when the network holds a batch for over 75 ms just as the producer turns to a new leader. Without a fault, it must turn just as a partition returns to a node, with two batches whose timestamps are equal or fall. kafka-python 2.3 has also done it through a gateway, in an outage. Set `enable.idempotence=true`, or at least use a gateway.

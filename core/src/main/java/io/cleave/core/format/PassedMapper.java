@@ -42,13 +42,16 @@ final class PassedMapper {
                     .setClient(question.client())
                     .setEpoch(question.epoch())
                     .setIsPlain(question.isPlain())
-                    .addAllHashes(question.hashes());
+                    .addAllHashes(question.hashes())
+                    .addAllTimes(question.times())
+                    .setNode(question.node());
         } else if (passed instanceof Passed.Emptied answer) {
             proto.getEmptiedBuilder()
                     .setLane(answer.lane())
                     .setId(answer.id())
                     .setNode(answer.node())
-                    .setKnowsClient(answer.knowsClient());
+                    .setKnowsClient(answer.knowsClient())
+                    .setLaterFrom(answer.laterFrom());
         }
         return proto.build();
     }
@@ -67,7 +70,10 @@ final class PassedMapper {
                         proto.getEmptied().getLane(),
                         proto.getEmptied().getId(),
                         proto.getEmptied().getNode(),
-                        proto.getEmptied().getKnowsClient());
+                        proto.getEmptied().getKnowsClient(),
+                        proto.getEmptied().hasLaterFrom()
+                                ? proto.getEmptied().getLaterFrom()
+                                : Passed.Emptied.NOTHING_LATER);
             case KIND_NOT_SET -> throw new UnknownCaseException("passed message");
         };
     }
@@ -95,7 +101,9 @@ final class PassedMapper {
                 proto.getClient(),
                 proto.getEpoch(),
                 proto.getIsPlain(),
-                List.copyOf(proto.getHashesList()));
+                List.copyOf(proto.getHashesList()),
+                List.copyOf(proto.getTimesList()),
+                proto.getNode());
     }
 
     private static int checksumOf(List<Append> appends) {

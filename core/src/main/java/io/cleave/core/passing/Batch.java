@@ -15,6 +15,9 @@ final class Batch implements Comparable<Batch> {
 
     boolean hasAwaitedFormers;
 
+    /** Whether it is known to be older than all that they have left. */
+    boolean isAheadOfFormers;
+
     private @Nullable Place cameTo;
 
     Batch(Request request, int place) {
@@ -39,6 +42,18 @@ final class Batch implements Comparable<Batch> {
             cameTo = wasEarly || !cameTo.hasBeenMine() ? present : cameTo;
         }
         return cameTo;
+    }
+
+    /** Whether it came in a tenure of this node that began before that epoch. */
+    boolean cameBefore(long epoch, Places now) {
+        Place place = cameTo(now);
+        return place.hasBeenMine()
+                && (place.arrival() == null || place.arrival().epoch() < epoch);
+    }
+
+    /** By default it is when the producer was given its last record. */
+    long time() {
+        return append().maxTimestamp();
     }
 
     boolean isPlain() {

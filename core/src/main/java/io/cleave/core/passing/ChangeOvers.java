@@ -39,6 +39,7 @@ final class ChangeOvers {
         final long askedAtNanos;
         long sentAtNanos;
         boolean mayKnowClient;
+        long laterFrom = Passed.Emptied.NOTHING_LATER;
 
         Question(Move arrival, List<Line> lines, boolean isPlain, long nowNanos) {
             this.arrival = arrival;
@@ -77,10 +78,31 @@ final class ChangeOvers {
     boolean mustHold(Batch batch, Places places) {
         Place place = batch.cameTo(places);
         return batch.isPlain()
-                ? !isDone(place, batch.append().hash())
+                ? !batch.isAheadOfFormers && !isDone(place, batch.append().hash())
                 : batch.followsAGap
                         && !batch.hasAwaitedFormers
                         && !place.formers().isEmpty();
+    }
+
+    /**
+     * Whether the node that asks must wait for a batch here. As a rule the earlier tenure's goes first, so two nodes never wait for each
+     * other. But a client may turn away from a node just as the partition returns there. Then the batches' timestamps decide.
+     *
+     * @param index of the batch's hash in the question
+     */
+    boolean goesFirst(Batch batch, Passed.AskEmptied question, int index, Places places) {
+        boolean cameBefore = batch.cameBefore(question.epoch(), places);
+        if (!batch.isPlain() || !question.isPlain() || index >= question.times().size()) {
+            return cameBefore;
+        }
+        long askersTime = question.times().get(index);
+        Place place = batch.cameTo(places);
+        if (!cameBefore) {
+            return place.hasBeenMine() && batch.time() < askersTime;
+        }
+        boolean awaitsAsker = mustHold(batch, places)
+                && place.formers().stream().anyMatch(former -> former.node() == question.node());
+        return !awaitsAsker || batch.time() <= askersTime;
     }
 
     /** The client has begun to send these partitions' batches by way of another node, and so will change over again. */
@@ -94,8 +116,10 @@ final class ChangeOvers {
         boolean isPlain = lines.stream().anyMatch(line -> line.waiting.element().isPlain());
         Question question = new Question(Objects.requireNonNull(place.arrival()), lines, isPlain, nowNanos);
         List<Long> held = lines.stream().map(line -> line.hash).toList();
+        List<Long> times = lines.stream().map(line -> line.oldest().time()).toList();
         lines.forEach(line -> line.isHeld = true);
         long id = ++asked;
+        int self = node.places().self.node();
         questions.put(id, question);
         shunnedAtNanos.values().removeIf(at -> nowNanos - at >= SHUNNED_NANOS);
         for (Incarnation former : place.formers()) {
@@ -103,7 +127,8 @@ final class ChangeOvers {
                 question.mayKnowClient = true;
             } else {
                 question.unanswered.put(
-                        former, new Passed.AskEmptied(lane, id, client, question.arrival.epoch(), isPlain, held));
+                        former,
+                        new Passed.AskEmptied(lane, id, client, question.arrival.epoch(), isPlain, held, times, self));
             }
         }
         question.unanswered.forEach(node::send);
@@ -113,6 +138,7 @@ final class ChangeOvers {
         Question question = questions.get(answer.id());
         if (question != null && question.unanswered.keySet().removeIf(former -> former.node() == answer.node())) {
             question.mayKnowClient |= answer.knowsClient();
+            question.laterFrom = Math.min(question.laterFrom, answer.laterFrom());
         }
     }
 
@@ -142,6 +168,14 @@ final class ChangeOvers {
             line.waiting.forEach(batch -> batch.hasAwaitedFormers = true);
         }
         if (!question.isPlain) {
+            return;
+        }
+        if (question.laterFrom != Passed.Emptied.NOTHING_LATER) {
+            // The client has turned away, and will change over again.
+            for (Line line : question.lines) {
+                line.waiting.forEach(batch ->
+                        batch.isAheadOfFormers |= batch == line.waiting.element() || batch.time() < question.laterFrom);
+            }
             return;
         }
         if (hashes.size() + whole.size() >= MOST_ARRIVALS) {

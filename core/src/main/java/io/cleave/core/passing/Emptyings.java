@@ -4,7 +4,8 @@ import io.cleave.core.protocol.Passed;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiPredicate;
+import java.util.OptionalLong;
+import java.util.function.LongConsumer;
 
 /** Finds out when one connection to a former owner has nothing left that its client sent before it turned to a new leader. */
 final class Emptyings {
@@ -19,9 +20,14 @@ final class Emptyings {
 
     private static final long NOT_YET = -1;
 
+    interface Progress {
+        /** The answer's {@code laterFrom}, once the question's batches are all stored or refused, in the requests up to that number. */
+        OptionalLong finishedUpTo(Passed.AskEmptied question, long lastRequest);
+    }
+
     private static final class Emptying {
         final Passed.AskEmptied question;
-        final Runnable done;
+        final LongConsumer done;
         final long askedAtNanos;
         final long bytesBefore;
 
@@ -31,7 +37,7 @@ final class Emptyings {
         /** When it last hadn't caught up. Its client may then have more that it couldn't send. */
         long behindAtNanos;
 
-        Emptying(Passed.AskEmptied question, Runnable done, long nowNanos, long bytesBefore) {
+        Emptying(Passed.AskEmptied question, LongConsumer done, long nowNanos, long bytesBefore) {
             this.question = question;
             this.done = done;
             this.bytesBefore = bytesBefore;
@@ -41,15 +47,14 @@ final class Emptyings {
     }
 
     private final ClientConnection connection;
-    private final BiPredicate<Passed.AskEmptied, Long> hasFinishedUpTo;
+    private final Progress progress;
     private final List<Emptying> open = new ArrayList<>();
     private long requests;
     private long bytes;
 
-    /** @param hasFinishedUpTo whether the question's batches are all stored or refused, in the requests up to that number */
-    Emptyings(ClientConnection connection, BiPredicate<Passed.AskEmptied, Long> hasFinishedUpTo) {
+    Emptyings(ClientConnection connection, Progress progress) {
         this.connection = connection;
-        this.hasFinishedUpTo = hasFinishedUpTo;
+        this.progress = progress;
     }
 
     /** Returns the request's number. */
@@ -58,7 +63,7 @@ final class Emptyings {
         return ++requests;
     }
 
-    void add(Passed.AskEmptied question, Runnable done, long nowNanos) {
+    void add(Passed.AskEmptied question, LongConsumer done, long nowNanos) {
         open.add(new Emptying(question, done, nowNanos, bytes));
     }
 
@@ -71,11 +76,11 @@ final class Emptyings {
             if (emptying.lastRequest == NOT_YET && hasAllArrived(emptying, nowNanos)) {
                 emptying.lastRequest = requests;
             }
-            if (emptying.lastRequest != NOT_YET && hasFinishedUpTo.test(emptying.question, emptying.lastRequest)) {
-                emptying.done.run();
-                return true;
-            }
-            return nowNanos - emptying.askedAtNanos >= ChangeOvers.PATIENCE_NANOS;
+            OptionalLong laterFrom = emptying.lastRequest == NOT_YET
+                    ? OptionalLong.empty()
+                    : progress.finishedUpTo(emptying.question, emptying.lastRequest);
+            laterFrom.ifPresent(emptying.done);
+            return laterFrom.isPresent() || nowNanos - emptying.askedAtNanos >= ChangeOvers.PATIENCE_NANOS;
         });
     }
 

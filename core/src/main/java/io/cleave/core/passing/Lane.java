@@ -16,10 +16,10 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * Takes the appends of one stock client's connection to their owners, in order. Nearly all go straight to this node. Those of a
@@ -82,7 +82,7 @@ public final class Lane {
         this.client = client;
         this.connection = connection;
         changeOvers = new ChangeOvers(node, id, client);
-        emptyings = new Emptyings(connection, this::hasFinishedUpTo);
+        emptyings = new Emptyings(connection, this::finishedUpTo);
         nudgedAtNanos = node.clock.nanos() - NUDGE_NANOS;
     }
 
@@ -397,7 +397,7 @@ public final class Lane {
         stepSoon();
     }
 
-    void whenEmptied(Passed.AskEmptied question, Runnable done) {
+    void whenEmptied(Passed.AskEmptied question, LongConsumer done) {
         emptyings.add(question, done, node.clock.nanos());
         stepSoon();
     }
@@ -408,23 +408,25 @@ public final class Lane {
         appends.forEach(append -> changeOvers.forget(places.of(append.hash())));
     }
 
-    private boolean hasFinishedUpTo(Passed.AskEmptied question, long lastRequest) {
-        boolean mayBeRefusedYet =
-                isStraightFromBefore(question.epoch()) && straight.iterator().next().number <= lastRequest;
-        return !mayBeRefusedYet
-                && (lines.isEmpty()
-                        || question.hashes().stream()
-                                .map(lines::get)
-                                .filter(Objects::nonNull)
-                                .map(Line::oldest)
-                                .noneMatch(batch ->
-                                        batch.request.number <= lastRequest && cameBefore(batch, question.epoch())));
-    }
-
-    /** Nobody waits for a later tenure's batches, so two nodes never wait for each other. */
-    private boolean cameBefore(Batch batch, long epoch) {
-        Place place = batch.cameTo(node.places());
-        return place.hasBeenMine()
-                && (place.arrival() == null || place.arrival().epoch() < epoch);
+    private OptionalLong finishedUpTo(Passed.AskEmptied question, long lastRequest) {
+        if (isStraightFromBefore(question.epoch()) && straight.iterator().next().number <= lastRequest) {
+            // It may be refused yet.
+            return OptionalLong.empty();
+        }
+        long laterFrom = Passed.Emptied.NOTHING_LATER;
+        Places places = node.places();
+        for (int i = 0; !lines.isEmpty() && i < question.hashes().size(); i++) {
+            Line line = lines.get(question.hashes().get(i));
+            if (line == null || line.oldest().request.number > lastRequest) {
+                continue;
+            }
+            if (changeOvers.goesFirst(line.oldest(), question, i, places)) {
+                return OptionalLong.empty();
+            }
+            if (line.oldest().cameBefore(question.epoch(), places)) {
+                laterFrom = Math.min(laterFrom, line.oldest().time());
+            }
+        }
+        return OptionalLong.of(laterFrom);
     }
 }

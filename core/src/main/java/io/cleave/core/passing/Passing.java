@@ -16,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -91,15 +93,19 @@ public final class Passing {
 
     private void answer(Address asker, Passed.AskEmptied question) {
         List<Lane> own = lanesOf(question.client());
-        Passed.Emptied answer = new Passed.Emptied(question.lane(), question.id(), self.node(), !own.isEmpty());
         AtomicInteger left = new AtomicInteger(own.size() + 1);
-        Runnable oneDone = () -> {
+        AtomicLong earliest = new AtomicLong(Passed.Emptied.NOTHING_LATER);
+        LongConsumer oneDone = laterFrom -> {
+            earliest.accumulateAndGet(laterFrom, Math::min);
             if (left.decrementAndGet() == 0) {
-                network.send(asker, answer);
+                network.send(
+                        asker,
+                        new Passed.Emptied(
+                                question.lane(), question.id(), self.node(), !own.isEmpty(), earliest.get()));
             }
         };
         own.forEach(lane -> lane.connection.execute(() -> lane.whenEmptied(question, oneDone)));
-        oneDone.run();
+        oneDone.accept(Passed.Emptied.NOTHING_LATER);
     }
 
     Places places() {

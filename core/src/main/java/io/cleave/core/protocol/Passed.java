@@ -36,10 +36,17 @@ public sealed interface Passed extends Message {
      *
      * @param epoch from when the asker was their owner. Batches that came in a later tenure of the receiver aren't waited for.
      * @param isPlain whether the batches have no sequence numbers, so that nothing would mend their order
+     * @param times for each hash, the timestamp of the oldest batch that the asker holds. An earlier build gives none, and no {@code node}.
      */
-    record AskEmptied(long lane, long id, long client, long epoch, boolean isPlain, List<Long> hashes)
+    record AskEmptied(
+            long lane, long id, long client, long epoch, boolean isPlain, List<Long> hashes, List<Long> times, int node)
             implements Passed {}
 
-    /** @param knowsClient false if the client has no connection to that node */
-    record Emptied(long lane, long id, int node, boolean knowsClient) implements Passed {}
+    /**
+     * @param knowsClient false if the client has no connection to that node
+     * @param laterFrom the earliest timestamp of a batch that it hasn't waited for, since that waits for the asker's
+     */
+    record Emptied(long lane, long id, int node, boolean knowsClient, long laterFrom) implements Passed {
+        public static final long NOTHING_LATER = Long.MAX_VALUE;
+    }
 }

@@ -18,9 +18,13 @@ record Batch(int id, String topic, long producer, int epoch, int sequence, int r
     }
 
     Append attempt(int attempt) {
+        return attempt(attempt, id);
+    }
+
+    Append attempt(int attempt, long timestamp) {
         ByteBuffer payload =
                 ByteBuffer.allocate(2 * Integer.BYTES + padding).putInt(0, id).putInt(Integer.BYTES, attempt);
-        return new Append(topic, TopicNames.hash(topic), producer, epoch, sequence, records, id, payload);
+        return new Append(topic, TopicNames.hash(topic), producer, epoch, sequence, records, timestamp, payload);
     }
 
     static int idOf(StoredBatch stored) {

@@ -48,6 +48,7 @@ final class DirectProducer {
     private final Set<String> turnedInAReturn = new HashSet<>();
     private boolean isRunning = true;
     private boolean expectsCalm;
+    private boolean hasOwnTimestamps;
     private int storedThroughOthers;
 
     /**
@@ -68,6 +69,11 @@ final class DirectProducer {
     DirectProducer expectingCalm() {
         expectsCalm = true;
         return this;
+    }
+
+    /** Its application gives the records timestamps that say nothing of their order. */
+    void useOwnTimestamps() {
+        hasOwnTimestamps = true;
     }
 
     /** Both gaps are means. */
@@ -118,7 +124,7 @@ final class DirectProducer {
             Route route = table.routeOf(TopicNames.hash(topic));
             if (route.node() >= 0 && route.epoch() >= epochs.getOrDefault(topic, 0L)) {
                 Integer earlier = leaders.put(topic, route.node());
-                if (expectsCalm && earlier != null && earlier != route.node()) {
+                if (hasOwnTimestamps && earlier != null && earlier != route.node()) {
                     noteTurn(topic, earlier, route);
                 }
                 epochs.put(topic, route.epoch());
@@ -126,13 +132,15 @@ final class DirectProducer {
         }
     }
 
-    /** A node that gets a range back can't tell which of its tenures a batch was meant for, if the client turns just then. */
+    /** When a range comes back to a node, only timestamps may show whether the client has turned to it or away from it. */
     private void noteTurn(String topic, int from, Route to) {
         long hash = TopicNames.hash(topic);
+        long heardAt = epochs.getOrDefault(topic, 0L);
         world.after(AMBIGUOUS, () -> {
             if (LongStream.rangeClosed(1, cluster.store.table().version())
                     .mapToObj(each -> cluster.store.tableAt(each).routeOf(hash))
-                    .anyMatch(route -> route.node() == from && route.epoch() > to.epoch())) {
+                    .anyMatch(route -> (route.node() == from && route.epoch() > to.epoch())
+                            || (route.node() == to.node() && route.epoch() < heardAt))) {
                 turnedInAReturn.add(topic);
             }
         });
@@ -154,6 +162,10 @@ final class DirectProducer {
         return producer == Append.NO_PRODUCER
                 ? cluster.history.newUnnumberedBatch(topic)
                 : cluster.history.newBatch(topic, producer, 0, sequences.merge(topic, 1, Integer::sum) - 1, 1);
+    }
+
+    private long timestampOf(Batch batch) {
+        return hasOwnTimestamps ? world.random.nextInt(batch.id() + 1) : batch.id();
     }
 
     private Link linkTo(NodeHost node) {
@@ -193,7 +205,7 @@ final class DirectProducer {
                     .mapToInt(batch -> cluster.history.newAttempt())
                     .toArray();
             List<Append> appends = IntStream.range(0, attempts.length)
-                    .mapToObj(i -> batches.get(i).attempt(attempts[i]))
+                    .mapToObj(i -> batches.get(i).attempt(attempts[i], timestampOf(batches.get(i))))
                     .toList();
             open++;
             lastArrival = Math.max(lastArrival, world.now() + world.random.nextLong(slowest));

@@ -43,6 +43,9 @@ class PassingSimulationTest {
         List<DirectProducer> producers = IntStream.range(0, 3)
                 .mapToObj(i -> new DirectProducer(cluster, i / 2, Append.NO_PRODUCER, topics).expectingCalm())
                 .toList();
+        if (world.chance(0.3)) {
+            producers.get(0).useOwnTimestamps();
+        }
         producers.forEach(each -> each.start(world.between(2 * MS, 50 * MS), world.between(20 * MS, 3 * SECOND)));
         Operator operator = new Operator(cluster, topics, world.between(50 * MS, 500 * MS));
         world.runFor(6 * SECOND);
