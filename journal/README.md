@@ -97,7 +97,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A confirmed edit of `cleanup.policy` is dropped beside another](bugs/concurrent-policy-edit-lost.md) | fixed |
 | [A home that is cut off from the other nodes keeps its kafkajs clients](bugs/cut-off-home-strands-kafkajs.md) | fixed |
 | [A short cut leaves kafkajs without a home, and a later move loses records](bugs/kafkajs-without-a-home.md) | fixed |
-| [A rolling restart makes Sarama store a record twice](bugs/stopped-home-repeats-sarama.md) | open |
+| [A rolling restart makes Sarama store a record twice](bugs/stopped-home-repeats-sarama.md) | fixed |
 | [A Java producer's sends hang after a slow failover](bugs/java-producer-strands-sends.md) | fixed |
 | [A Sarama group that begins at the oldest record could be given the end as its starting point](bugs/oldest-group-starts-at-end.md) | fixed |
 | [A secret that is given in the wrong place can be repeated in the complaint](bugs/complaints-quote-secrets.md) | fixed |

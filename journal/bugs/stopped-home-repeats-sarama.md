@@ -1,15 +1,22 @@
 # A rolling restart makes Sarama store a record twice
 
-Status: open.
+Status: fixed.
 
 **Found by** independent testing, in six stops by SIGTERM under 18 producers, with no fault.
 
 **How it showed.** Sarama's default producer stored one record twice in two of the six stops, and with `acks=0` it lost one. A writer with requests like kafka-go's lost one record for each restart.
 No confirmed record was lost. The producers of Java, librdkafka and kafkajs lost and repeated nothing.
 
-**Cause, inferred and not proved.** `Farewell` ends only the connections whose appends go through a lane. A home's clients go through its inner gateway, so the node exits with a request of theirs begun, and Sarama sends that again.
-The other writer probably sends its first record after the restart into a pooled connection that the stopped process has closed.
+**Cause.** `Farewell` ended only the connections whose appends go through a lane. A home's clients go through its inner gateway, so the node exited with a request of theirs begun, and Sarama sent that again.
+A gateway had no tidy stop at all, and nor had a node that couldn't hand over. And a client that never reads doesn't notice an ordinary hang-up: its next write succeeds, and vanishes.
 
-**The likely fix.** A stopping node should agree to be nobody's home, and give its homes' connections to `Farewell` too. It wasn't built, since there was no time left to test it. There is no test yet.
+**The fix.** Before any such process exits, it stops accepting connections and [ends its producers' connections](../../docs/internals/moves.md#stopping). One that has carried `acks=0` always ends with a reset, also in a crash.
 
-Known issue: Sarama's default producer can store a record twice when its home node is stopped, and with `acks=0` can lose one. Set `Producer.Idempotent`, or use a gateway. A writer with `acks=0` that notices no hang-up, as kafka-go's by its source, can lose one record for each restart of a node.
+| option | verdict |
+| --- | --- |
+| Send a home's clients away with the direct ones, before the eviction. | By its source, kafkajs connects to the same address again until that is refused. An inner gateway works after the eviction too. |
+| Stop accepting connections that early. | After 3 s the other of two homes would take itself for cut off. |
+
+With `acks=0`, a request that crosses the reset is still lost. Nothing else makes Sarama leave a broker, and nothing tells when it will write next.
+
+**Test.** `ConstantMovesIT.norWhenHomesAndGatewaysAreStopped`.

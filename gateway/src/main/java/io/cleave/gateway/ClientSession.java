@@ -27,11 +27,13 @@ import io.cleave.server.kafka.admin.AdminApis;
 import io.cleave.server.kafka.admin.RecordDeletions;
 import io.cleave.server.kafka.api.CoordinatorApis;
 import io.cleave.server.kafka.home.InnerGateway;
+import io.cleave.server.kafka.moves.Farewell;
 import io.cleave.server.kafka.order.Sender;
 import io.cleave.server.kafka.order.TopicTurns;
 import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.ApiVersionsApi;
 import io.cleave.server.kafka.wire.KafkaRequest;
+import io.cleave.server.kafka.wire.LaneConnection;
 import io.cleave.server.kafka.wire.LateRequestGuard;
 import io.cleave.server.kafka.wire.Ordering;
 import io.cleave.server.kafka.wire.Retirable;
@@ -57,6 +59,7 @@ final class ClientSession implements InnerGateway.Session {
     private final Upstreams upstreams;
     private final PauseDetector pauses;
     private final LateRequestGuard lateRequests;
+    private final Farewell farewell;
 
     private final long acceptedAtNanos = System.nanoTime();
 
@@ -78,7 +81,7 @@ final class ClientSession implements InnerGateway.Session {
     private final TopicTurns turns = new TopicTurns();
     private final ImpatientProducers impatient = new ImpatientProducers();
     private final PlainOrder plainOrder = new PlainOrder();
-    private boolean hasAppended;
+    private @Nullable LaneConnection producer;
     private boolean justFetched;
 
     // These belong to the query thread. Each has connections of its own, so they are made only when needed.
@@ -88,7 +91,8 @@ final class ClientSession implements InnerGateway.Session {
     private @Nullable MetadataRouter metadata;
     private @Nullable StartingPoints starts;
 
-    ClientSession(Upstreams upstreams, PauseDetector pauses, Sender sender) {
+    ClientSession(Upstreams upstreams, PauseDetector pauses, Sender sender, Farewell farewell) {
+        this.farewell = farewell;
         this.sender = sender;
         this.pauses = pauses;
         this.upstreams = upstreams;
@@ -269,8 +273,16 @@ final class ClientSession implements InnerGateway.Session {
     }
 
     private void produce(Upstream upstream, KafkaRequest request) {
-        hasAppended = true;
         PendingProduce production = PendingProduce.of(this, request, pauses.earliestArrival(request.arrivedAtNanos()));
+        if (producer == null) {
+            LaneConnection connection = new LaneConnection(request);
+            if (!farewell.admits(connection, production.isAwaited())) {
+                request.hangUp("the gateway is stopping");
+                return;
+            }
+            producer = connection;
+        }
+        production.askToPause(farewell.pauseMillis());
         plainOrder.note(request, production);
         AppendRouter router = production.isTransactional() ? upstream.transactionalAppends : upstream.appends;
         impatient.inTurn(
@@ -390,7 +402,8 @@ final class ClientSession implements InnerGateway.Session {
         if (upstream == null) {
             return;
         }
-        if (hasAppended) {
+        if (producer != null) {
+            farewell.ended(producer);
             upstream.appendEngine.submit(
                     () -> {
                         upstream.appends.disconnected(this);

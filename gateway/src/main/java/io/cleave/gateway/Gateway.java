@@ -109,6 +109,12 @@ public final class Gateway implements Monitored, AutoCloseable {
         samples.add(Metric.GATEWAY_APPEND_LATENCY_SECONDS, RequestMetrics.GATEWAY_APPENDS);
     }
 
+    /** Just before the process ends. It returns once no producer can be left in doubt by that. */
+    void finishWithClients() {
+        port.stopAccepting();
+        sessions.finishWithClients();
+    }
+
     @Override
     public void close() {
         port.close();

@@ -17,7 +17,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs a {@link Gateway} as the whole of a process. It has nothing to save, so it needs no tidy stop. */
+/** Runs a {@link Gateway} as the whole of a process. It has nothing to save, so a tidy stop only finishes its appends. */
 public final class GatewayMain {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayMain.class);
 
@@ -53,6 +53,7 @@ public final class GatewayMain {
         } catch (IllegalStateException cantListen) {
             throw ConfigException.orPassingFault(cantListen.getMessage() + "; choose another address with --listen");
         }
+        Runtime.getRuntime().addShutdownHook(new Thread(gateway::finishWithClients, "shutdown"));
         LOG.info("serving Kafka clients on {}, for the cluster at {}", options.advertised(), options.bootstrap());
         while (true) {
             watchdog.check();

@@ -5,6 +5,7 @@ import io.cleave.gateway.fetch.FetchMemory;
 import io.cleave.server.kafka.home.InnerGateway;
 import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.memory.MemoryPools;
+import io.cleave.server.kafka.moves.Farewell;
 import io.cleave.server.kafka.order.Senders;
 import io.cleave.server.process.PauseDetector;
 import io.netty.channel.EventLoopGroup;
@@ -26,6 +27,8 @@ final class Sessions implements InnerGateway {
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("gateway-list", true));
 
     private final Senders senders = new Senders();
+    private final Farewell farewell = new Farewell(System::nanoTime);
+    private final AtomicLong heldAppendBytes = new AtomicLong();
     private final PauseDetector pauses;
     private final MemoryPools budgets;
     final Upstreams upstreams;
@@ -48,7 +51,7 @@ final class Sessions implements InnerGateway {
                 queryThread.next(),
                 listThread,
                 budgets,
-                new AtomicLong(),
+                heldAppendBytes,
                 crowdedBytes,
                 new MemoryPool(Runtime.getRuntime().maxMemory() / 8),
                 new FetchMemory(options.limits()),
@@ -58,7 +61,7 @@ final class Sessions implements InnerGateway {
 
     @Override
     public Session newSession() {
-        return new ClientSession(upstreams, pauses, senders.connected());
+        return new ClientSession(upstreams, pauses, senders.connected(), farewell);
     }
 
     @Override
@@ -70,6 +73,11 @@ final class Sessions implements InnerGateway {
     public CompletableFuture<Boolean> canConnectTo(Address node) {
         return CompletableFuture.supplyAsync(() -> ClusterProbe.connects(queryThread, node), queryThread)
                 .thenCompose(result -> result);
+    }
+
+    @Override
+    public void finishWithClients() {
+        farewell.finish(() -> heldAppendBytes.get() > 0);
     }
 
     @Override

@@ -124,6 +124,15 @@ public final class PendingProduce {
         return transaction != null;
     }
 
+    public boolean isAwaited() {
+        return isAwaited;
+    }
+
+    /** Before it is started. */
+    public void askToPause(int millis) {
+        response.setThrottleTimeMs(millis);
+    }
+
     private static void send(KafkaRequest request, short acks, ProduceResponseData response) {
         RequestMetrics.GATEWAY_APPENDS.recordShared(System.nanoTime() - request.arrivedAtNanos());
         for (TopicProduceResponse topic : response.responses()) {

@@ -80,6 +80,14 @@ public final class GatewayProcess {
         }
     }
 
+    /** SIGTERM. Returns once it has gone. */
+    public synchronized void stop() {
+        cpuSeconds();
+        if (signal(Signal.TERMINATE)) {
+            Programs.exitCodeOf(Objects.requireNonNull(process));
+        }
+    }
+
     /** SIGSTOP. Returns once that has taken hold. */
     public synchronized void pause() {
         if (signal(Signal.STOP)) {

@@ -1,15 +1,20 @@
 package io.cleave.lab.interop;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import io.cleave.lab.Needs;
 import io.cleave.lab.cluster.ClusterSpec;
+import io.cleave.lab.cluster.GatewayProcess;
 import io.cleave.lab.cluster.LocalCluster;
+import io.cleave.lab.kafka.RawClient;
 import io.cleave.lab.kafka.Stock;
 import io.cleave.server.config.Setting;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -28,6 +34,13 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.RequestHeader;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -46,6 +59,8 @@ class ConstantMovesIT {
     private static final int PARTITIONS = 8;
     private static final int RECORDS_AT_ONCE = 40;
     private static final int METADATA_AGE_MS = 700;
+    private static final int DEFAULT_METADATA_AGE_MS = 300_000;
+    private static final short SARAMAS_METADATA = 5;
     private static final String SOURCE = "source";
     private static final Duration TIMEOUT = Stock.TIMEOUT.multipliedBy(2);
 
@@ -64,7 +79,8 @@ class ConstantMovesIT {
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
         Needs.interop();
         var spec = ClusterSpec.ofNodes(NODES).withStoreMembers(1).withPartitions(NODES);
-        spec = spec.with(Setting.NODE_TIMEOUT, "10m");
+        // No fault is coming. Such a timeout makes a new lease holder wait for six graces before it sees a node off.
+        spec = spec.with(Setting.NODE_TIMEOUT, "10m").with(Setting.GRACE, "3s");
         stock = new Stock(LocalCluster.start(folder.resolve("cluster"), spec));
         admin = stock.admin();
     }
@@ -136,6 +152,58 @@ class ConstantMovesIT {
         softly.assertAll();
     }
 
+    /** These producers wouldn't ask for their leaders by themselves before the process has gone. */
+    @Test
+    @Timeout(300)
+    void norWhenHomesAndGatewaysAreStopped() throws Exception {
+        GatewayProcess gateway = stock.cluster().startGateway();
+        startStreams(DEFAULT_METADATA_AGE_MS);
+        startLibrdkafka("through-gateway", gateway.address().toString(), "linger.ms=0");
+        for (var sender : Program.sendersWithHomes(servers()).entrySet()) {
+            startWideSender(sender.getKey(), sender.getValue(), 0);
+        }
+        awaitFirstRecords();
+
+        for (int home : new TreeSet<>(List.of(homeOf("sarama"), homeOf("kafkajs")))) {
+            stock.cluster().node(home).stop();
+            stock.cluster().node(home).start();
+            stock.cluster().awaitServing();
+        }
+        try (RawClient neverReads = new RawClient(gateway.address())) {
+            byte[] append = RawClient.frame(RawClient.produceRequest(
+                            "silent", MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[] {'0'})))
+                    .setAcks((short) 0));
+            create("silent", 1);
+            neverReads.send(append);
+            await().atMost(TIMEOUT).until(() -> !stored("silent", 0).isEmpty());
+            gateway.stop();
+            assertThatIOException().as("a write that would otherwise vanish").isThrownBy(() -> neverReads.send(append));
+        }
+        gateway.start();
+
+        SoftAssertions softly = new SoftAssertions();
+        stopAndCheckProducers(softly);
+        softly.assertAll();
+    }
+
+    private int homeOf(String clientId) throws IOException {
+        var header = new RequestHeader(ApiKeys.METADATA, SARAMAS_METADATA, clientId, 0);
+        try (RawClient client = new RawClient(stock.cluster().kafkaAddresses().get(0))) {
+            ByteBuffer frame = new MetadataRequest.Builder(List.of("librdkafka"), false)
+                    .build(SARAMAS_METADATA)
+                    .serializeWithHeader(header);
+            client.send(ByteBuffer.allocate(Integer.BYTES + frame.remaining())
+                    .putInt(frame.remaining())
+                    .put(frame)
+                    .array());
+            var topic = client.receive(new MetadataResponseData(), SARAMAS_METADATA)
+                    .topics()
+                    .find("librdkafka");
+            return Iterables.getOnlyElement(
+                    topic.partitions().stream().map(each -> each.leaderId()).collect(Collectors.toSet()));
+        }
+    }
+
     private void awaitFirstRecords() {
         for (String topic : sent.keySet()) {
             await(topic).atMost(TIMEOUT).until(() -> !stored(topic, 0).isEmpty());
@@ -157,11 +225,15 @@ class ConstantMovesIT {
 
     private void startWideSenders() throws Exception {
         for (var sender : Program.wideSenders(servers()).entrySet()) {
-            String topic = sender.getKey() + "-wide";
-            programs.add(sender.getValue());
-            create(topic, PARTITIONS);
-            write(topic, () -> sendWidely(sender.getValue(), topic));
+            startWideSender(sender.getKey(), sender.getValue(), 20);
         }
+    }
+
+    private void startWideSender(Library library, Program sender, int gapMs) throws Exception {
+        String topic = library + "-wide";
+        programs.add(sender);
+        create(topic, PARTITIONS);
+        write(topic, () -> sendWidely(sender, topic, gapMs));
     }
 
     private void startStreams(int metadataAgeMs) throws Exception {
@@ -171,18 +243,24 @@ class ConstantMovesIT {
             create(topic, PARTITIONS);
             write(topic, () -> streamFromJava(topic, Map.of("acks", acks, "metadata.max.age.ms", metadataAgeMs), 2));
         }
-        Program librdkafka = Program.librdkafka(
-                servers(), "metadata.max.age.ms=900000,topic.metadata.refresh.interval.ms=" + metadataAgeMs);
+        startLibrdkafka(
+                "librdkafka",
+                servers(),
+                "metadata.max.age.ms=900000,topic.metadata.refresh.interval.ms=" + metadataAgeMs);
+    }
+
+    private void startLibrdkafka(String topic, String servers, String settings) throws Exception {
+        Program librdkafka = Program.librdkafka(servers, settings);
         programs.add(librdkafka);
-        create("librdkafka", PARTITIONS);
-        write("librdkafka", () -> streamFromLibrdkafka(librdkafka, "librdkafka"));
+        create(topic, PARTITIONS);
+        write(topic, () -> streamFromLibrdkafka(librdkafka, topic));
     }
 
     private void write(String topic, Callable<Integer> producer) {
         sent.put(topic, threads.submit(producer));
     }
 
-    private int sendWidely(Program sender, String topic) throws IOException, InterruptedException {
+    private int sendWidely(Program sender, String topic, int gapMs) throws IOException, InterruptedException {
         int count = 0;
         for (; isMoving; count += RECORDS_AT_ONCE) {
             List<String> values = IntStream.range(count, count + RECORDS_AT_ONCE)
@@ -191,7 +269,7 @@ class ConstantMovesIT {
             assertThat(Splitter.on(' ').split(sender.order(topic + " " + String.join(" ", values))))
                     .as("confirmed to %s", topic)
                     .containsExactlyInAnyOrderElementsOf(values);
-            Thread.sleep(20);
+            Thread.sleep(gapMs);
         }
         return count;
     }

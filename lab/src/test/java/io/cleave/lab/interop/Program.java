@@ -5,6 +5,7 @@ import io.cleave.lab.os.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 
@@ -31,12 +32,19 @@ public record Program(Process process, Path errors) implements AutoCloseable {
 
     /** The console's producer is Java's. */
     static Map<Library, Program> wideSenders(String servers) throws IOException {
-        return Map.of(
+        Map<Library, Program> all = new EnumMap<>(sendersWithHomes(servers));
+        all.putAll(Map.of(
                 Library.JAVA, start("./run-java", "kafka", "io.cleave.interop.WideSender", servers),
                 Library.SPRING,
                         start("./run-java", "spring", "kafka/src/main/java/io/cleave/interop/WideSender.java", servers),
                 Library.CONFLUENT_KAFKA, start(Needs.PYTHON, "python/wide_sender.py", "confluent", servers),
-                Library.KAFKA_PYTHON, start(Needs.PYTHON, "python/wide_sender.py", "kafka-python", servers),
+                Library.KAFKA_PYTHON, start(Needs.PYTHON, "python/wide_sender.py", "kafka-python", servers)));
+        return all;
+    }
+
+    /** The wide senders that are shown one broker. */
+    static Map<Library, Program> sendersWithHomes(String servers) throws IOException {
+        return Map.of(
                 Library.KAFKAJS, start("node", "kafkajs/wide-sender.js", servers),
                 Library.SARAMA, start(Needs.interop() + "/sarama/target/wide-sender", servers));
     }

@@ -216,7 +216,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         context.peers().on(Directory.class, newLeaders::receive);
         context.tables().onChange(newLeaders::tableChanged);
         passing = new Passing(broker, context.peers(), tables, SystemClock.INSTANCE, new SecureRandom());
-        farewell = new Farewell(self.id(), tables, System::nanoTime);
+        farewell = new Farewell(System::nanoTime);
         context.peers().on(Passed.class, passing::receive);
         context.tables().onChange(passing::tableChanged);
         port = new KafkaPort(
@@ -255,7 +255,18 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
 
     /** For a node that has been told to stop. See {@link Farewell}. */
     public boolean hasClientsToSendAway() {
-        return Passing.isOn(tables.get()) && farewell.isUnfinished();
+        Table table = tables.get();
+        return Passing.isOn(table)
+                && farewell.isUnfinished(table.partitions().stream()
+                        .noneMatch(each -> each.owner().node() == self.id()));
+    }
+
+    /** Just before the process ends. It returns once no producer can be left in doubt by that. */
+    public void finishWithClients() {
+        homes.takeNoMore();
+        port.stopAccepting();
+        homes.finishWithClients();
+        farewell.finish(() -> false);
     }
 
     public TurnedAway turnedAway() {

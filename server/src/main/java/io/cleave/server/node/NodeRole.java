@@ -218,6 +218,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
                     "stops without handing over: no lease holder answers, too few nodes stay, or {} ran out",
                     Setting.STOP_TIMEOUT.key());
         }
+        front.finishWithClients();
     }
 
     public boolean diskHangs() {

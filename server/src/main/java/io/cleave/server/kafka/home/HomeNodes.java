@@ -132,9 +132,19 @@ public final class HomeNodes implements AutoCloseable {
         });
     }
 
+    /** For a node that is about to end. It goes on serving the clients that it has. */
+    public void takeNoMore() {
+        isClosed = true;
+    }
+
+    /** See {@link InnerGateway#finishWithClients}. */
+    public void finishWithClients() {
+        gateway.ifPresent(InnerGateway::finishWithClients);
+    }
+
     @Override
     public void close() {
-        isClosed = true;
+        takeNoMore();
         gateway.ifPresent(InnerGateway::close);
     }
 
@@ -207,7 +217,7 @@ public final class HomeNodes implements AutoCloseable {
     }
 
     private CompletableFuture<Boolean> agree(long client) {
-        return fitness.isFit() ? takeIn(client) : CompletableFuture.completedFuture(false);
+        return fitness.isFit() && !isClosed ? takeIn(client) : CompletableFuture.completedFuture(false);
     }
 
     private CompletableFuture<Boolean> takeIn(long client) {

@@ -28,6 +28,9 @@ public interface InnerGateway extends AutoCloseable {
     /** The future always succeeds, in time. */
     CompletableFuture<Boolean> canConnectTo(Address node);
 
+    /** Once the port accepts no connection. It sends the producers away, and returns when the appends that it has begun are done. */
+    void finishWithClients();
+
     @Override
     void close();
 }

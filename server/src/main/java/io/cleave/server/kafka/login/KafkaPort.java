@@ -23,6 +23,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.ChannelMatchers;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslHandler;
@@ -97,6 +98,11 @@ public final class KafkaPort implements AutoCloseable {
                     "can't listen for clients on " + address + ": " + bound.cause(), bound.cause());
         }
         sockets.add(bound.channel());
+    }
+
+    /** The connections stay. */
+    public void stopAccepting() {
+        sockets.close(ChannelMatchers.isServerChannel()).awaitUninterruptibly(2, TimeUnit.SECONDS);
     }
 
     /** Closes every connection too. It may listen again afterwards. */

@@ -41,9 +41,12 @@ public final class StockLane implements StockRoute {
                 : request.client().followsHintsAtOnce() ? Lane.Producer.FOLLOWS_HINTS : Lane.Producer.WAITING;
         request.onIoThreadAtOnce(() -> {
             Begun own = Objects.requireNonNull(begun);
-            if (!isPlain && appends.get(0).producer() == Append.NO_PRODUCER && own.connection.isOpen()) {
+            if (!isPlain && appends.get(0).producer() == Append.NO_PRODUCER) {
+                if (!farewell.admits(own.connection, isAwaited)) {
+                    request.hangUp("this node is stopping");
+                    return;
+                }
                 isPlain = true;
-                farewell.add(own.connection, isAwaited);
             }
             own.lane.append(appends, producer, results -> request.guarded(() -> answer.accept(results)));
         });

@@ -14,6 +14,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.DuplexChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -260,6 +261,16 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
     boolean hasAnsweredAll() {
         return open.isEmpty() && outbox.isEmpty();
+    }
+
+    void close() {
+        channel.close();
+    }
+
+    void resetOnClose() {
+        if (channel.isOpen()) {
+            channel.config().setOption(ChannelOption.SO_LINGER, 0);
+        }
     }
 
     void closeOutput() {

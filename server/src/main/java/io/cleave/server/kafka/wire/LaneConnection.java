@@ -54,6 +54,28 @@ public final class LaneConnection implements ClientConnection {
         connection.closeOutput();
     }
 
+    /**
+     * For a producer that wants no answers, and may never read. Its first write after an ordinary hang-up would succeed, and vanish. After a
+     * reset that write fails, and it sends those records again.
+     */
+    public void resetOnClose() {
+        connection.resetOnClose();
+    }
+
+    /** For the same, which first gets the time to hang up itself. A request that crosses the reset is lost. On the I/O thread. */
+    public void resetWhenQuiet() {
+        closeButReadOn();
+        connection.schedule(BEFORE_A_RESET, () -> resetWhenQuiet(connection.nanos()));
+    }
+
+    private void resetWhenQuiet(long sinceNanos) {
+        if (connection.isQuiet(QUIET) || (connection.nanos() - sinceNanos >= PATIENCE.toNanos() && catchUp())) {
+            connection.close();
+        } else if (connection.isOpen()) {
+            connection.schedule(LOOK_AGAIN, () -> resetWhenQuiet(sinceNanos));
+        }
+    }
+
     private void closeWhenQuiet(long sinceNanos) {
         if (!connection.isOpen()
                 || connection.isQuiet(QUIET)
@@ -68,7 +90,7 @@ public final class LaneConnection implements ClientConnection {
     private void closeOnceAnswered() {
         if (connection.hasAnsweredAll()) {
             connection.closeOutput();
-            connection.schedule(BEFORE_A_RESET, () -> connection.hangUp("this node is stopping"));
+            connection.schedule(BEFORE_A_RESET, () -> connection.hangUp("this process is stopping"));
         } else if (connection.isOpen()) {
             connection.schedule(LOOK_AGAIN, this::closeOnceAnswered);
         }

@@ -103,5 +103,8 @@ class HomelessClientsTest implements InnerGateway {
     }
 
     @Override
+    public void finishWithClients() {}
+
+    @Override
     public void close() {}
 }

@@ -123,7 +123,7 @@ final class LoneNode implements ConnectionHandler, Clock {
     private final Fetcher fetcher;
     private final ProduceApi produce;
     private final StockLane lane;
-    final Farewell farewell = new Farewell(1, () -> TABLE, this::nanos);
+    final Farewell farewell = new Farewell(this::nanos);
     private Consumer<KafkaRequest> groups = request -> request.hangUp("groups need a real node");
     private long skippedNanos;
 
