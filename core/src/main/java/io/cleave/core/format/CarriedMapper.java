@@ -2,7 +2,7 @@ package io.cleave.core.format;
 
 import static io.cleave.core.format.Format.map;
 
-import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.cleave.core.proto.CarriedProto;
 import io.cleave.core.protocol.Carried;
 
@@ -17,8 +17,10 @@ final class CarriedMapper {
         } else if (carried instanceof Carried.Recalls recalls) {
             var all = proto.getRecallsBuilder().setId(recalls.id());
             recalls.recalls()
-                    .forEach(
-                            each -> all.addRecallsBuilder().setHash(each.hash()).setBound(each.bound()));
+                    .forEach(each -> all.addRecallsBuilder()
+                            .setHash(each.hash())
+                            .setBound(each.bound())
+                            .setRevoked(each.revoked()));
         } else if (carried instanceof Carried.Replies replies) {
             proto.getRepliesBuilder()
                     .setId(replies.id())
@@ -38,7 +40,7 @@ final class CarriedMapper {
                         proto.getRecalls().getId(),
                         map(
                                 proto.getRecalls().getRecallsList(),
-                                each -> new Carried.Recall(each.getHash(), each.getBound())));
+                                each -> new Carried.Recall(each.getHash(), each.getBound(), each.getRevoked())));
             case REPLIES ->
                 new Carried.Replies(
                         proto.getReplies().getId(),
@@ -62,7 +64,7 @@ final class CarriedMapper {
                     .setOffset(piece.offset())
                     .setRecords(piece.records())
                     .setMaxTimestamp(piece.maxTimestamp())
-                    .setBatch(ByteString.copyFrom(piece.batch())));
+                    .setBatch(UnsafeByteOperations.unsafeWrap(piece.batch())));
         }
         return proto.build();
     }

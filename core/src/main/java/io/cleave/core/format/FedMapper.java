@@ -2,7 +2,7 @@ package io.cleave.core.format;
 
 import static io.cleave.core.format.Format.map;
 
-import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.cleave.core.proto.FedProto;
 import io.cleave.core.protocol.Fed;
 
@@ -40,7 +40,9 @@ final class FedMapper {
                 .setReceiptedTo(offer.receiptedTo())
                 .setRecords(offer.records())
                 .setMaxTimestamp(offer.maxTimestamp())
-                .setBatch(ByteString.copyFrom(offer.batch()));
+                .setBatch(UnsafeByteOperations.unsafeWrap(offer.batch()))
+                .setId(offer.id())
+                .setConfirms(offer.confirms());
         for (Fed.Span span : offer.spans()) {
             proto.addSpans(FedProto.Fed.Span.newBuilder()
                     .setHash(span.hash())
@@ -62,7 +64,9 @@ final class FedMapper {
                         span -> new Fed.Span(span.getHash(), span.getLife(), span.getFrom(), span.getTo())),
                 proto.getRecords(),
                 proto.getMaxTimestamp(),
-                proto.getBatch().toByteArray());
+                proto.getBatch().toByteArray(),
+                proto.getId(),
+                proto.getConfirms());
     }
 
     private static FedProto.Fed.Receipt toProto(Fed.Receipt receipt) {

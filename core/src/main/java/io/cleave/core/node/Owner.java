@@ -132,8 +132,8 @@ public final class Owner implements Logs.Listener {
         feeds = new Feeds(state, environment, handler, store);
         uptime = new ClusterUptime(state, environment);
         TopicOrdering ordering = new TopicOrdering(state, store, uptime, environment.clock());
-        topics = new TopicOrderHandler(state, environment, handler, store, ordering);
         recalls = new PromiseRecalls(state, environment, handler, carriers);
+        topics = new TopicOrderHandler(state, environment, handler, store, ordering, recalls);
         empties = new EmptyMembers(state, store, topics, recalls);
         members = new MemberHandler(state, environment, handler, store, topics, empties);
         groups = new GroupRequestHandler(
@@ -338,6 +338,7 @@ public final class Owner implements Logs.Listener {
             state.log.abandon();
             handler.abandonHeld();
             carriers.abandon();
+            topics.abandon();
             keeper.abandon();
             groups.abandon();
             grants.abandon();

@@ -34,12 +34,17 @@ public sealed interface Carried extends Message {
      * If not, the reply is {@link Outcome#PENDING}, and its ticket is the bound to ask about next. It needs format level 7.
      *
      * @param bound no such batch can end after this offset. It is {@link Long#MAX_VALUE} at first
+     * @param revoked the member whose standing promise it is to forget first, or nothing
      */
-    record Recall(long hash, long bound) {}
+    record Recall(long hash, long bound, String revoked) {}
 
     record Recalls(long id, List<Recall> recalls) implements Carried {}
 
+    /** @param ticket if a question is answered OK, the largest part for which the promise stands until it is revoked, or 0 */
     record Reply(Outcome outcome, long ticket) {
+        /** The pieces are taken, but their owner would refuse more, so no standing promise is to be relied on. */
+        public static final Reply TAKEN_BUT_CROWDED = new Reply(Outcome.OK, -1);
+
         public static Reply of(Outcome outcome) {
             return new Reply(outcome, 0);
         }

@@ -15,6 +15,8 @@ public sealed interface Fed extends Message {
      *
      * @param lossVersion the sender's. A later loss may have members' offsets used again.
      * @param receiptedTo an offset of the feed's partition. The spans take account of all its records below that.
+     * @param id random, or {@link #NONE} from a build that confirms no offers
+     * @param confirms an earlier offer whose members all have their fed offsets past it, durably, or {@link #NONE}
      */
     @SuppressWarnings("ArrayRecordComponent")
     record Offer(
@@ -25,7 +27,11 @@ public sealed interface Fed extends Message {
             List<Span> spans,
             int records,
             long maxTimestamp,
-            byte[] batch) {}
+            byte[] batch,
+            long id,
+            long confirms) {
+        public static final long NONE = 0;
+    }
 
     /** Tells the member with that hash and life that its records below {@code fedTo} are durable in the feed. */
     record Receipt(long hash, long life, long feedLife, long lossVersion, long fedTo) {}

@@ -84,6 +84,10 @@ public interface BatchFormat {
     /** A copy whose records all have this time. */
     ByteBuffer stamped(ByteBuffer batch, long appendTime);
 
+    default boolean isCompressed(ByteBuffer batch) {
+        return false;
+    }
+
     /** Whether a reader that knows only this codec, by Kafka's number for it, couldn't read the batch. */
     default boolean needsOtherCodecThan(ByteBuffer batch, int codec) {
         return false;

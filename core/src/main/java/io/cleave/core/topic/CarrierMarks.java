@@ -6,13 +6,14 @@ import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TopicNames;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** For each carrier partition that writes to a topic, the lowest of its offsets that the topic would still take. */
@@ -55,24 +56,46 @@ public final class CarrierMarks implements FamilyPart {
 
     /** Its upper half names the partition. A member's carriers are prefixes of its name, so their lengths tell them apart. */
     public static long newStream(PartitionRef carrier, RandomGenerator random) {
-        long partition = (long) carrier.topic().length() * TopicNames.MAX_PARTITIONS + carrier.index();
-        return (partition << Integer.SIZE) + Integer.toUnsignedLong(random.nextInt());
+        return (numberOf(carrier) << Integer.SIZE) + Integer.toUnsignedLong(random.nextInt());
     }
 
-    /** The carriers' partitions that may hold a promise of this member's. Null if a stream is too old to name its partition. */
-    public static @Nullable List<PartitionRef> carriersOf(Topic member) {
+    /** False for the streams of early builds, which are wholly random. */
+    public static boolean namesItsPartition(long stream, PartitionRef carrier) {
+        return stream >> Integer.SIZE == numberOf(carrier);
+    }
+
+    private static long numberOf(PartitionRef carrier) {
+        return (long) carrier.topic().length() * TopicNames.MAX_PARTITIONS + carrier.index();
+    }
+
+    /** The hashes of the carriers' partitions that may hold a promise of this member's, as far as their streams name them. */
+    public static List<Long> carriersOf(Topic member) {
+        return streamsOf(member)
+                .mapToObj(stream -> carrierOf(member, stream))
+                .filter(Objects::nonNull)
+                .map(PartitionRef::hash)
+                .distinct()
+                .toList();
+    }
+
+    /** Whether a stream is too old to name its partition. */
+    public static boolean hasUnknownCarriers(Topic member) {
+        return streamsOf(member).anyMatch(stream -> carrierOf(member, stream) == null);
+    }
+
+    private static LongStream streamsOf(Topic member) {
         CarrierMarks marks = in(member);
-        List<PartitionRef> carriers = new ArrayList<>();
-        for (int i = 0; marks != null && i < marks.pairs.length; i += 2) {
-            int partition = (int) (marks.pairs[i] >> Integer.SIZE);
-            int nameLength = partition / TopicNames.MAX_PARTITIONS;
-            if (nameLength < 1 || nameLength >= member.name().length()) {
-                return null;
-            }
-            carriers.add(
-                    PartitionRef.named(member.name().substring(0, nameLength), partition % TopicNames.MAX_PARTITIONS));
-        }
-        return carriers;
+        return marks == null
+                ? LongStream.empty()
+                : IntStream.range(0, marks.pairs.length / 2).mapToLong(i -> marks.pairs[2 * i]);
+    }
+
+    private static @Nullable PartitionRef carrierOf(Topic member, long stream) {
+        int partition = (int) (stream >> Integer.SIZE);
+        int nameLength = partition / TopicNames.MAX_PARTITIONS;
+        return nameLength < 1 || nameLength >= member.name().length()
+                ? null
+                : PartitionRef.named(member.name().substring(0, nameLength), partition % TopicNames.MAX_PARTITIONS);
     }
 
     public static boolean areFull(Topic topic) {

@@ -316,7 +316,8 @@ class WaitingFamilyTest {
     private static void offer(Scenario s, PartitionRef feed, List<Fed.Span> spans) {
         FedRecord.Gatherer batch = new FedRecord.Gatherer(1);
         batch.addGap(CarriedRecord.refOf(0), 0, 1, 0);
-        var offer = new Fed.Offer(feed.hash(), feed.life(), 0, 0, spans, 1, 0, batch.build());
+        var offer = new Fed.Offer(
+                feed.hash(), feed.life(), 0, 0, spans, 1, 0, batch.build(), Fed.Offer.NONE, Fed.Offer.NONE);
         NodeHost owner = s.ownerOf(feed.topic());
         s.wire.send(new SimulatedNetwork.Packet(owner.address(), owner.address(), new Fed.Offers(1, List.of(offer))));
         s.world.runFor(20 * MS);

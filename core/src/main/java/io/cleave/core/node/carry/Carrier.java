@@ -51,6 +51,7 @@ final class Carrier {
     private final TopicStore store;
     private final Courier<Carried.Errand, Carried.Reply> courier;
     private final Holdup holdup;
+    private final StandingPromises promises;
 
     /** In the order of their arrival, in which they pass through the three. */
     private final Queue<Arrival> unasked = new ArrayDeque<>();
@@ -77,7 +78,9 @@ final class Carrier {
             NodeEnvironment environment,
             RequestHandler handler,
             TopicStore store,
-            Courier<Carried.Errand, Carried.Reply> courier) {
+            Courier<Carried.Errand, Carried.Reply> courier,
+            StandingPromises promises) {
+        this.promises = promises;
         this.topic = topic;
         this.state = state;
         this.environment = environment;
@@ -94,7 +97,11 @@ final class Carrier {
     }
 
     private void deliverFrom(long offset) {
-        deliveries = new Deliveries(new CarrierCursor(cursor.stream(), cursor.lossVersion(), offset), courier, holdup);
+        deliveries = new Deliveries(
+                new CarrierCursor(cursor.stream(), cursor.lossVersion(), offset),
+                courier,
+                holdup,
+                () -> promises.revokeAll(topic.hash()));
         inherited = new InheritedBatches<>(
                 topic, offset, state, environment, new UndeliveredBatches(topic.ref(), deliveries, environment));
     }
@@ -305,7 +312,19 @@ final class Carrier {
                 arrival.blame = parts.outcome() == Outcome.OK ? null : parts.verdict();
                 arrival.unanswered = parts.parts().size();
                 undurableHeapBytes += parts.heapBytes();
-                parts.parts().forEach(part -> courier.add(new Question(arrival, part, 0, 0)));
+                ask(arrival, parts);
+            }
+        }
+    }
+
+    /** A carrier that waits for a member asks them all, so that it stores no more for that one. */
+    private void ask(Arrival arrival, KeyedParts parts) {
+        StandingPromises.Held standing = promises.of(topic, cursor.stream());
+        for (KeyedParts.Part part : parts.parts()) {
+            if (!isWaiting && standing.cover(part)) {
+                arrival.unanswered--;
+            } else {
+                courier.add(new Question(arrival, part, standing, 0, 0));
             }
         }
     }
@@ -323,8 +342,9 @@ final class Carrier {
         if (awaitsMembers) {
             stored.add(waiter);
         }
-        handler.afterConfirmation(
+        handler.afterAppend(
                 arrival.atNanos,
+                arrival.append.records(),
                 () -> {
                     release(arrival);
                     undurableBatches--;
@@ -394,7 +414,12 @@ final class Carrier {
         private final KeyedParts.Part part;
         private final Carried.Errand errand;
 
-        Question(Arrival arrival, KeyedParts.Part part, long ticket, long mark) {
+        private final StandingPromises.Held standing;
+        private final long revocations;
+
+        Question(Arrival arrival, KeyedParts.Part part, StandingPromises.Held standing, long ticket, long mark) {
+            this.standing = standing;
+            revocations = standing.revocations();
             this.arrival = arrival;
             this.part = part;
             errand = deliveries.errandFor(part.member(), part.batch().length, ticket, mark, List.of());
@@ -421,11 +446,16 @@ final class Carrier {
                 return !isWanted();
             }
             switch (reply.outcome()) {
-                case OK -> arrival.unanswered--;
+                case OK -> {
+                    arrival.unanswered--;
+                    if (reply.ticket() > 0) {
+                        standing.add(errand.member(), (int) reply.ticket(), revocations);
+                    }
+                }
                 case NEEDS_TICKET -> {
                     // The mark must be past all that an earlier life of the member can have had, and no next owner may
                     // use an offset below it.
-                    Question marking = new Question(arrival, part, reply.ticket(), topic.end());
+                    Question marking = new Question(arrival, part, standing, reply.ticket(), topic.end());
                     handler.afterConfirmation(environment.clock().nanos(), () -> courier.add(marking), () -> {});
                 }
                 default -> {

@@ -40,6 +40,8 @@ public final class Carriers {
     /** The hashes of the partitions that it has come across. Any thread may read it. */
     public final Set<Long> known = ConcurrentHashMap.newKeySet();
 
+    final StandingPromises promises = new StandingPromises();
+
     private final OwnerState state;
     private final NodeEnvironment environment;
     private final RequestHandler handler;
@@ -77,7 +79,7 @@ public final class Carriers {
         Arrival arrival =
                 new Arrival(carrier.name(), append, environment.clock().nanos(), answer);
         workFor(carrier).add(arrival);
-        divider.add(arrival);
+        divider.add(arrival, heap);
         note(carrier);
     }
 
@@ -111,6 +113,7 @@ public final class Carriers {
 
     public void tableChanged() {
         courier.tableChanged();
+        promises.forgetDeparted(state);
     }
 
     public void receive(Carried.Replies replies) {
@@ -188,6 +191,7 @@ public final class Carriers {
     }
 
     private Carrier workFor(Topic carrier) {
-        return busy.computeIfAbsent(carrier, topic -> new Carrier(topic, state, environment, handler, store, courier));
+        return busy.computeIfAbsent(
+                carrier, topic -> new Carrier(topic, state, environment, handler, store, courier, promises));
     }
 }

@@ -46,6 +46,7 @@ final class Deliveries {
     private final CarrierCursor stream;
     private final Courier<Carried.Errand, Carried.Reply> courier;
     private final Holdup holdup;
+    private final Runnable whenCrowded;
     private final Queue<Batch> batches = new ArrayDeque<>();
 
     /** By member. The first of each one's pieces are on their way. */
@@ -60,7 +61,10 @@ final class Deliveries {
     private long deliveredTo;
     private long heapBytes;
 
-    Deliveries(CarrierCursor cursor, Courier<Carried.Errand, Carried.Reply> courier, Holdup holdup) {
+    /** @param whenCrowded runs when a reply shows that its member would refuse the next batch */
+    Deliveries(
+            CarrierCursor cursor, Courier<Carried.Errand, Carried.Reply> courier, Holdup holdup, Runnable whenCrowded) {
+        this.whenCrowded = whenCrowded;
         this.holdup = holdup;
         this.courier = courier;
         stream = cursor;
@@ -183,6 +187,9 @@ final class Deliveries {
 
             @Override
             public boolean accepts(Carried.Reply reply) {
+                if (reply.outcome() != Outcome.OK || reply.equals(Carried.Reply.TAKEN_BUT_CROWDED)) {
+                    whenCrowded.run();
+                }
                 boolean isFinal = reply.outcome() == Outcome.OK || reply.outcome() == Outcome.NO_SUCH_TOPIC;
                 if (isFinal && isWanted()) {
                     answered(member, queue, pieces.size(), reply.outcome() == Outcome.OK);

@@ -3,6 +3,7 @@ package io.cleave.core.node.carry;
 import io.cleave.core.node.courier.HeapShares;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.topic.KeyedParts;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -11,10 +12,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** Divides each carrier's arriving batches by key, in their order. That is done off the node's thread, since it may mean inflating them. */
+/** Divides each carrier's arriving batches by key, in their order. Large and compressed ones are divided off the node's thread. */
 final class Divider {
     private static final long HEAP_BYTES_PER_TASK = 1 << 20;
     private static final int MAX_BATCHES_PER_TASK = 256;
+
+    /** It takes less time to divide so much than to wake another thread. */
+    private static final int SMALL_BYTES = 4 << 10;
 
     private final NodeEnvironment environment;
 
@@ -27,7 +31,18 @@ final class Divider {
         this.environment = environment;
     }
 
-    void add(Arrival arrival) {
+    /** @param heap counts the parts that the node held at its last step */
+    void add(Arrival arrival, HeapShares heap) {
+        ByteBuffer batch = arrival.append.batch();
+        if (arrival.bytes <= SMALL_BYTES
+                && !waiting.containsKey(arrival.carrier)
+                && !arrival.isDecided()
+                && !environment.batches().isCompressed(batch)
+                && heap.hasRoomFor(arrival.carrier)) {
+            arrival.parts = environment.batches().divide(batch, arrival.carrier);
+            heap.add(arrival.carrier, arrival.parts.heapBytes());
+            return;
+        }
         waiting.computeIfAbsent(arrival.carrier, absent -> new ArrayDeque<>()).add(arrival);
     }
 

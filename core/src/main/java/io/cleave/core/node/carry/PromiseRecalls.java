@@ -1,17 +1,18 @@
 package io.cleave.core.node.carry;
 
 import io.cleave.core.node.courier.Courier;
-import io.cleave.core.node.serve.EmptyMembers;
 import io.cleave.core.node.serve.ErrandServer;
+import io.cleave.core.node.serve.Recalls;
 import io.cleave.core.node.serve.RequestHandler;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.protocol.Carried;
 import io.cleave.core.ring.Address;
 import io.cleave.core.topic.Outcome;
+import java.util.function.BooleanSupplier;
 
 /** Both sides of a {@link Carried.Recall}. The carrier's side remembers nothing, so any of its owners can answer. */
-public final class PromiseRecalls implements EmptyMembers.Recalls {
+public final class PromiseRecalls implements Recalls {
     private static final Carried.Reply ASK_AGAIN = Carried.Reply.of(Outcome.NOT_OWNER);
     private static final Courier.Kind<Carried.Recall, Carried.Reply> RECALLS =
             new Courier.Kind<>(3, Carried.Recall::hash, recall -> 0, Carried.Recalls::new, ASK_AGAIN::equals);
@@ -38,7 +39,7 @@ public final class PromiseRecalls implements EmptyMembers.Recalls {
 
             @Override
             public Carried.Recall errand() {
-                return new Carried.Recall(carrierHash, bound);
+                return new Carried.Recall(carrierHash, bound, "");
             }
 
             @Override
@@ -49,6 +50,31 @@ public final class PromiseRecalls implements EmptyMembers.Recalls {
                 }
                 whenDone.run();
                 return true;
+            }
+        });
+    }
+
+    @Override
+    public void revoke(long carrierHash, String member, BooleanSupplier isWanted, Runnable whenDone) {
+        // No batch ends by that bound, so the answer waits for none.
+        Carried.Recall revocation = new Carried.Recall(carrierHash, 0, member);
+        courier.add(new Courier.Trip<>() {
+            @Override
+            public Carried.Recall errand() {
+                return revocation;
+            }
+
+            @Override
+            public boolean isWanted() {
+                return isWanted.getAsBoolean();
+            }
+
+            @Override
+            public boolean accepts(Carried.Reply reply) {
+                if (reply.outcome() == Outcome.OK) {
+                    whenDone.run();
+                }
+                return reply.outcome() == Outcome.OK;
             }
         });
     }
@@ -77,6 +103,9 @@ public final class PromiseRecalls implements EmptyMembers.Recalls {
     }
 
     private Carried.Reply answer(Carried.Recall recall) {
+        if (!recall.revoked().isEmpty()) {
+            carriers.promises.revoke(recall.hash(), recall.revoked());
+        }
         long bound = carriers.promisedTo(recall.hash(), recall.bound());
         return bound < 0 ? Carried.Reply.of(Outcome.OK) : new Carried.Reply(Outcome.PENDING, bound);
     }

@@ -48,7 +48,8 @@ record Draft(List<Stretch> stretches, List<Fed.Span> spans, int records, long ma
         return new Draft(stretches, spans, batch.records(), batch.maxTimestamp(), batch.build());
     }
 
-    Fed.Offer offerTo(PartitionRef feed, long lossVersion, long receiptedTo) {
-        return new Fed.Offer(feed.hash(), feed.life(), lossVersion, receiptedTo, spans, records, maxTimestamp, batch);
+    Fed.Offer offerTo(PartitionRef feed, long lossVersion, long receiptedTo, long id, long confirms) {
+        return new Fed.Offer(
+                feed.hash(), feed.life(), lossVersion, receiptedTo, spans, records, maxTimestamp, batch, id, confirms);
     }
 }

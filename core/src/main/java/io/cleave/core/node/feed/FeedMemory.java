@@ -46,9 +46,10 @@ final class FeedMemory {
             this.unconfirmed = unconfirmed;
         }
 
-        void confirmOne() {
-            receiptsUnderWay--;
-            if (--unconfirmed == 0) {
+        void confirm(int receipts) {
+            receiptsUnderWay -= receipts;
+            unconfirmed -= receipts;
+            if (unconfirmed == 0) {
                 unreceipted.remove(this);
             }
         }

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 
 /** Takes the records of this owner's members to one partition of their feed, with one offer under way at a time. */
 final class Feeder {
@@ -32,6 +31,9 @@ final class Feeder {
     /** But not for longer than this while the others have nothing. */
     private static final long LONGEST_IDLE_NANOS = Duration.ofSeconds(5).toNanos();
 
+    /** What it knew before a proof, as an {@link Fed.Offer} says it. */
+    private record Known(long receiptedTo, long confirms) {}
+
     final UnfedQueue queue;
 
     private final FeedSite site;
@@ -46,6 +48,9 @@ final class Feeder {
 
     /** The highest that the feed's partition has told it. */
     private long receiptedTo;
+
+    /** The last offer that was taken while all its members were served here. */
+    private long takenWhole = Fed.Offer.NONE;
 
     private String unreadable = "";
     private long unreadableUntilNanos = Long.MIN_VALUE;
@@ -144,14 +149,14 @@ final class Feeder {
 
     /**
      * For members that were just found to be served here. The proof shows that their fed offsets take account of every receipt
-     * that it has heard of, and that their records are durable.
+     * that it has heard of, and that their records and fed offsets are durable.
      */
-    private void vouch(LongConsumer proved) {
-        long known = receiptedTo;
+    private void vouch(Consumer<Known> proved) {
+        Known known = new Known(receiptedTo, takenWhole);
         site.handler().afterConfirmation(site.nanos(), () -> proved.accept(known), () -> {});
     }
 
-    private void read(List<Stretch> stretches, long known) {
+    private void read(List<Stretch> stretches, Known known) {
         if (isAbandoned) {
             return;
         }
@@ -177,28 +182,33 @@ final class Feeder {
                         environment.mailbox());
     }
 
-    private void offer(Draft draft, long known) {
+    private void offer(Draft draft, Known known) {
         if (draft.records() == 0) {
-            taken(draft);
+            taken(draft, Fed.Offer.NONE);
         } else {
             send(draft, known);
         }
     }
 
-    private void send(Draft draft, long known) {
-        send(draft.offerTo(queue.feed, site.lossVersion(), known), reply -> answered(draft, reply));
+    private void send(Draft draft, Known known) {
+        long id = site.environment().random().nextLong();
+        send(
+                draft.offerTo(queue.feed, site.lossVersion(), known.receiptedTo, id, known.confirms),
+                reply -> answered(draft, id, reply));
     }
 
     /** Only partition 0 can tell, since it has any other made anew after a loss. No feed takes this offer. */
     private void askWhetherFeedExists() {
-        send(Draft.EMPTY.offerTo(queue.feed.sibling(0), site.lossVersion(), -1), reply -> {
-            boolean isMissing = reply.outcome() == Outcome.NO_SUCH_TOPIC;
-            if (queue.feedIsMissing() && !isMissing) {
-                feeders.sweepAgain();
-            }
-            queue.setFeedIsMissing(isMissing);
-            end(List.of());
-        });
+        send(
+                Draft.EMPTY.offerTo(queue.feed.sibling(0), site.lossVersion(), -1, Fed.Offer.NONE, Fed.Offer.NONE),
+                reply -> {
+                    boolean isMissing = reply.outcome() == Outcome.NO_SUCH_TOPIC;
+                    if (queue.feedIsMissing() && !isMissing) {
+                        feeders.sweepAgain();
+                    }
+                    queue.setFeedIsMissing(isMissing);
+                    end(List.of());
+                });
     }
 
     private void send(Fed.Offer offer, Consumer<Carried.Reply> answer) {
@@ -223,12 +233,12 @@ final class Feeder {
         });
     }
 
-    private void answered(Draft draft, Carried.Reply reply) {
+    private void answered(Draft draft, long id, Carried.Reply reply) {
         receiptedTo = Math.max(receiptedTo, reply.ticket());
 
         List<Stretch> stretches = draft.stretches();
         if (reply.outcome() == Outcome.OK) {
-            taken(draft);
+            taken(draft, id);
         } else if (reply.outcome() == Outcome.NEEDS_TICKET
                 && !stretches.isEmpty()
                 && stretches.stream().allMatch(each -> each.isCurrent(site.state()))) {
@@ -240,11 +250,14 @@ final class Feeder {
         }
     }
 
-    /** It needn't wait for the feed's receipts to know this. */
-    private void taken(Draft draft) {
+    /** It needn't wait for the feed's receipts to know this, and its next offer can spare the feed those. */
+    private void taken(Draft draft, long id) {
+        boolean isWhole = !isAbandoned && id != Fed.Offer.NONE;
         for (Fed.Span span : isAbandoned ? List.<Fed.Span>of() : draft.spans()) {
+            isWhole &= site.state().serves(span.hash());
             feeders.take(new Fed.Receipt(span.hash(), span.life(), queue.feed.life(), site.lossVersion(), span.to()));
         }
+        takenWhole = isWhole ? id : takenWhole;
         // A feed that is catching up goes on at once.
         dueAtNanos =
                 offeredBytes >= Draft.FULL_BYTES / 2 || draft.spans().size() == MAX_MEMBERS ? beganAtNanos : dueAtNanos;

@@ -2,7 +2,6 @@ package io.cleave.core.node.serve;
 
 import io.cleave.core.lifecycle.Tickets;
 import io.cleave.core.node.state.OwnerState;
-import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.Family;
 import io.cleave.core.topic.CarrierMarks;
 import io.cleave.core.topic.Topic;
@@ -13,20 +12,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /**
  * Deletes the members that have been empty for as long as their family allows. A carrier's record goes with a member that has
  * promised to take it, and nobody has asked for that here. So a member goes only once each of its carriers' partitions has
- * finished with all that it had been promised, and any new promise keeps the member.
+ * forgotten its standing promise and finished with all that it had been promised, and any new promise keeps the member.
  */
 public final class EmptyMembers {
     /** The patrol finds the others again. */
     private static final int MAX_WAITING = 1 << 15;
-
-    /** Asks a carrier's partition. The task runs once every batch that has asked for a promise by now is delivered or refused. */
-    public interface Recalls {
-        void recall(long carrierHash, Runnable whenDone);
-    }
 
     /** A member that hasn't promised anything since it was found to be due. */
     private static final class Leaver {
@@ -62,15 +57,15 @@ public final class EmptyMembers {
         if (!isDue(topic) || leavers.size() >= MAX_WAITING || leavers.containsKey(topic.hash())) {
             return;
         }
-        List<PartitionRef> carriers = CarrierMarks.carriersOf(topic);
-        if (carriers == null) {
+        if (CarrierMarks.hasUnknownCarriers(topic)) {
             return;
         }
         Leaver leaver = new Leaver(topic);
         leavers.put(topic.hash(), leaver);
-        List<Long> hashes = carriers.stream().map(PartitionRef::hash).distinct().toList();
+        List<Long> hashes = CarrierMarks.carriersOf(topic);
         leaver.unanswered = hashes.size();
-        hashes.forEach(hash -> ask(hash, leaver));
+        BooleanSupplier isLeaving = () -> leavers.get(topic.hash()) == leaver;
+        hashes.forEach(hash -> recalls.revoke(hash, topic.name(), isLeaving, () -> ask(hash, leaver)));
         if (hashes.isEmpty()) {
             free.add(leaver);
         }

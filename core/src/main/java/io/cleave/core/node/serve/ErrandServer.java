@@ -1,6 +1,7 @@
 package io.cleave.core.node.serve;
 
 import io.cleave.core.Clock;
+import io.cleave.core.log.OwnLog;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.node.state.LocalPartition;
 import java.util.List;
@@ -43,6 +44,11 @@ public final class ErrandServer<E, R> {
             @Override
             R serve(E errand, LocalPartition local) {
                 return serve.apply(errand, local);
+            }
+
+            @Override
+            void waitFor(OwnLog log) {
+                log.appendsWait(errands.size());
             }
 
             @Override

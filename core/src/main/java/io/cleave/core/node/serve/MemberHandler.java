@@ -26,6 +26,7 @@ public final class MemberHandler {
     private final RequestHandler handler;
     private final TopicStore store;
     private final Tickets tickets;
+    private final PromiseRevoker revoker;
     private final EmptyMembers empties;
     private final ErrandServer<Carried.Errand, Carried.Reply> errands;
 
@@ -42,6 +43,7 @@ public final class MemberHandler {
         this.handler = handler;
         this.store = store;
         tickets = orders.tickets;
+        revoker = orders.revoker;
         errands = new ErrandServer<>(handler, environment.clock(), Carried.Errand::hash, ASK_AGAIN, this::serve);
     }
 
@@ -79,22 +81,33 @@ public final class MemberHandler {
         if (obstacle == Outcome.OK && state.log.isOutOfSpace()) {
             return Carried.Reply.of(Outcome.DISK_FULL);
         }
-        if (obstacle != Outcome.OK || (found != null && CarrierMarks.of(found, errand.stream()) != CarrierMarks.NONE)) {
+        if (obstacle != Outcome.OK) {
             return Carried.Reply.of(obstacle);
+        }
+        if (found != null && CarrierMarks.of(found, errand.stream()) != CarrierMarks.NONE) {
+            return promiseOf(found);
         }
         if (!tickets.canJudge(errand.ticket(), epoch)
                 || tickets.isOlderThanDeletion(errand.ticket(), epoch, member.hash())) {
             return new Carried.Reply(Outcome.NEEDS_TICKET, tickets.issue(epoch));
         }
         Outcome admitted = found == null ? store.admit(member, 1) : Outcome.OK;
-        if (admitted == Outcome.OK) {
-            Topic topic = found == null ? store.newLife(member) : found;
-            // No carrier exists below this level, though this node's table may lag.
-            state.log.raiseFormatLevel(FormatLevel.THIRD);
-            CarrierMarks.begin(topic, errand.stream(), errand.mark());
-            store.replaceWith(topic);
+        if (admitted != Outcome.OK) {
+            return Carried.Reply.of(admitted);
         }
-        return Carried.Reply.of(admitted);
+        Topic topic = found == null ? store.newLife(member) : found;
+        // No carrier exists below this level, though this node's table may lag.
+        state.log.raiseFormatLevel(FormatLevel.THIRD);
+        CarrierMarks.begin(topic, errand.stream(), errand.mark());
+        store.replaceWith(topic);
+        return promiseOf(topic);
+    }
+
+    /** Below level 8, the member may get an owner that wouldn't revoke it. */
+    private Carried.Reply promiseOf(Topic member) {
+        return state.log.formatLevel() < FormatLevel.EIGHTH || revoker.isRevoking(member.hash())
+                ? OK
+                : new Carried.Reply(Outcome.OK, Math.min(member.settings().maxMessageBytes(), Integer.MAX_VALUE));
     }
 
     private Outcome obstacleToCreating(PartitionRef member) {
@@ -143,6 +156,6 @@ public final class MemberHandler {
             CarrierMarks.raise(topic, errand.stream(), piece.offset() + 1, state.log);
             handler.add(Append.copied(topic.ref(), piece.records(), piece.maxTimestamp(), piece.batch()), topic, local);
         }
-        return OK;
+        return state.unfed.holdsBack(errand.member()) ? Carried.Reply.TAKEN_BUT_CROWDED : OK;
     }
 }

@@ -240,6 +240,13 @@ public final class RequestHandler {
         state.log.afterDurable(confirmed, deposed);
     }
 
+    /** The same, but it shares a write with further appends if the log would wait for those. */
+    public void afterAppend(long askedAtNanos, int records, Runnable confirmed, Runnable deposed) {
+        state.log.confirmAfter(askedAtNanos);
+        state.log.appendsWait(records);
+        state.log.afterDurable(confirmed, deposed);
+    }
+
     private int mostMirroredBytes() {
         return state.log.formatLevel() >= FormatLevel.FOURTH ? Append.MAX_MIRRORED_BYTES : Append.MAX_BATCH_BYTES;
     }

@@ -44,13 +44,16 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
     private final TopicOrdering ordering;
     private final SecondPartitions seconds = new SecondPartitions();
     final Tickets tickets = new Tickets();
+    final PromiseRevoker revoker;
 
     public TopicOrderHandler(
             OwnerState state,
             NodeEnvironment environment,
             RequestHandler handler,
             TopicStore store,
-            TopicOrdering ordering) {
+            TopicOrdering ordering,
+            Recalls recalls) {
+        revoker = new PromiseRevoker(recalls);
         this.state = state;
         this.environment = environment;
         this.handler = handler;
@@ -64,8 +67,13 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
     /** Does what is due, and returns when to be called again. */
     public long step() {
         long now = environment.clock().nanos();
+        revoker.step(now);
         boolean more = !handler.isLogBusy() && lossSweep.step(now);
         return Math.min(more ? now : Long.MAX_VALUE, driver.step());
+    }
+
+    public void abandon() {
+        revoker.abandon();
     }
 
     public void manage(List<TopicOrder> orders, Consumer<List<TopicResult>> answer) {
@@ -88,6 +96,12 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
                         }
                         Topic topic = store.find(order.partition());
                         long epoch = local.servingEpoch();
+                        if (topic != null && breaksPromises(order, topic) && !revoker.takeIfRevoked(topic, epoch)) {
+                            if (revoker.hasRoomFor(topic)) {
+                                repeatOnceRevoked(order, topic, epoch, answerLater());
+                            }
+                            return TopicResult.NOT_OWNER;
+                        }
                         if (order.action() == TopicAction.DELETE && topic != null && topic.partition() == 1) {
                             seconds.deleted(
                                     topic.hash(), epoch, environment.clock().nanos());
@@ -117,6 +131,30 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
                         return TopicResult.UNKNOWN;
                     }
                 });
+    }
+
+    /** Promises stand from level 8 on, but this node's table may lag behind that of the member's former owner. */
+    private boolean breaksPromises(TopicOrder order, Topic topic) {
+        if (state.log.formatLevel() < FormatLevel.SEVENTH
+                || topic.partitioning().deleting()) {
+            return false;
+        }
+        TopicSettings settings = topic.settings();
+        return order.action() == TopicAction.DELETE
+                || (order.action() == TopicAction.CONFIGURE
+                        && order.token() != TopicOrder.WANTS_TICKET
+                        && order.edit().applyTo(settings, order.token()).maxMessageBytes()
+                                < settings.maxMessageBytes());
+    }
+
+    private void repeatOnceRevoked(TopicOrder order, Topic topic, long epoch, Consumer<TopicResult> answer) {
+        revoker.revoke(topic, epoch, environment.clock().nanos(), isRevoked -> {
+            if (isRevoked) {
+                manage(List.of(order), results -> answer.accept(results.get(0)));
+            } else {
+                answer.accept(TopicResult.NOT_OWNER);
+            }
+        });
     }
 
     private TopicResult perform(TopicOrder order, Topic topic, long epoch) {

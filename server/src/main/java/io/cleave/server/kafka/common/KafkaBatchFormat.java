@@ -75,6 +75,11 @@ public final class KafkaBatchFormat implements BatchFormat {
     }
 
     @Override
+    public boolean isCompressed(ByteBuffer batch) {
+        return Batches.isCompressed(batch.slice());
+    }
+
+    @Override
     public boolean needsOtherCodecThan(ByteBuffer batch, int codec) {
         return Batches.isCompressed(batch.slice())
                 && (batch.slice().getShort(Batches.ATTRIBUTES) & Batches.CODEC_BITS) != codec;
