@@ -47,6 +47,13 @@ public final class Lane {
     private static final Duration PATIENCE = Duration.ofMillis(500);
 
     private static final long NUDGE_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /**
+     * Each connection's first nudge comes at a random moment of this time after a move. Otherwise all clients would ask about all their
+     * topics at once, and just while the new owner adopts them.
+     */
+    private static final long NUDGES_SPREAD_NANOS = Long.getLong("exp.spread", 5000) * 1_000_000;
+
     private static final int MOST_REMEMBERED = 4096;
 
     private record Leg(Move departure, Incarnation owner) {}
@@ -283,6 +290,7 @@ public final class Lane {
         Batch oldest = line.waiting.element();
         if (oldest.request.producer == Producer.FOLLOWS_HINTS
                 && !oldest.isPlain()
+                && nowNanos - departure.atNanos() >= Math.floorMod(id, NUDGES_SPREAD_NANOS)
                 && nowNanos - nudgedAtNanos >= NUDGE_NANOS) {
             nudgedAtNanos = nowNanos;
             if (nudged.size() >= MOST_REMEMBERED) {

@@ -9,6 +9,8 @@ import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.RecentMoves;
 import io.cleave.core.table.Table;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Appended;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -27,7 +29,12 @@ public final class Passing {
     /** Moves are forgotten at most so much later than they could be. */
     private static final long PLACES_KEPT_NANOS = Duration.ofSeconds(10).toNanos();
 
-    final Broker broker;
+    /** As {@link Broker#append}. */
+    interface Owner {
+        void append(long ringVersion, List<Append> appends, Consumer<List<Appended>> answer);
+    }
+
+    final Owner broker;
     final Network network;
     final Clock clock;
     private final Supplier<Table> tables;
@@ -41,6 +48,10 @@ public final class Passing {
 
     /** @param tables never gives an older one than the node has */
     public Passing(Broker broker, Network network, Supplier<Table> tables, Clock clock, RandomGenerator random) {
+        this((Owner) broker::append, network, tables, clock, random);
+    }
+
+    Passing(Owner broker, Network network, Supplier<Table> tables, Clock clock, RandomGenerator random) {
         this.broker = broker;
         this.network = network;
         this.tables = tables;

@@ -50,12 +50,16 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * A routing partition moves every second, under every supported client with its default settings, connected directly. Beside them run
+ * A routing partition moves every second, up to three times in a row and also straight back, under every supported client with its default settings, connected directly. Beside them run
  * producers without sequence numbers that ask for their leaders all the time, and so turn to a new one with batches under way.
  */
 class ConstantMovesIT {
     private static final int NODES = 4;
     private static final int MOVES = 16;
+
+    /** The nodes that a partition visits in one go, counted from its owner. */
+    private static final List<List<Integer>> CHAINS = List.of(List.of(1), List.of(1, 2, 3), List.of(2, 0));
+
     private static final int PARTITIONS = 8;
     private static final int RECORDS_AT_ONCE = 40;
     private static final int METADATA_AGE_MS = 700;
@@ -132,7 +136,10 @@ class ConstantMovesIT {
         for (int move = 0; move < MOVES; move++) {
             long began = System.nanoTime();
             String name = names.get(move % names.size());
-            stock.moveTo(name, (stock.ownerOf(name) + 1) % NODES);
+            int from = stock.ownerOf(name);
+            for (int step : CHAINS.get(move % CHAINS.size())) {
+                stock.moveTo(name, (from + step) % NODES);
+            }
             Thread.sleep(Math.max(
                     0, 1000 - Duration.ofNanos(System.nanoTime() - began).toMillis()));
         }

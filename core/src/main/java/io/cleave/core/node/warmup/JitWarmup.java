@@ -10,6 +10,7 @@ import io.cleave.core.node.Owner;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.NodeSettings;
+import io.cleave.core.passing.PassingWarmup;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Gossip;
 import io.cleave.core.protocol.Handover;
@@ -81,7 +82,7 @@ public final class JitWarmup implements Clock, Broker.Watcher {
     public static boolean play(boolean continuesLogs) {
         JitWarmup warmup = new JitWarmup(continuesLogs);
         warmup.splitThenFailOver();
-        return warmup.endsAgree() && RelayWarmup.run();
+        return warmup.endsAgree() && RelayWarmup.run() && PassingWarmup.run();
     }
 
     private void splitThenFailOver() {
