@@ -40,7 +40,28 @@ A new group read all 1,100,000 from the carrier in 6.4 s, its join included, and
 A refusal now names the key, and marks its first record with Kafka's `record_errors`. The batch's other records still fail, with an error that tells them apart. Storing them is not possible: a batch has one outcome, and its sequence numbers leave no room for a hole.
 Answering `MESSAGE_TOO_LARGE` would make Java's producer divide the batch until the bad record is alone. That wasn't built, since as far as we remember its older releases divide only down to `batch.size`, and would repeat the same batch until it timed out.
 
-## What is still to be made cheap
+## Standing promises
 
-Nothing has been built yet for the three log writes in a row that a batch waits for. Letting a promise skip the owner's open entry would save none of them, since a promise must still prove that its owner isn't deposed:
-otherwise a member that its heir has deleted would drop an append that began afterwards. So the next step is promises that stand until they are revoked. `PromiseRecalls` already lets a member reach the carriers that have marks in it.
+A batch waited for three log writes in a row, since even a promise must prove that its owner isn't deposed. Independent testing timed a trial without safeguards, in which promises stood for ever. The options for making that safe:
+
+| option | verdict |
+| --- | --- |
+| Promises that end after a time. | A clock would decide whether a record is lost. |
+| No promise. A part that finds no mark has its member made again. | An heir can't tell whether that part was acknowledged before the deletion, unless every answer waits for a durable cursor. |
+| The member is marked as deleted, durably, and then revokes. | A reader would see it gone, write to it, and lose that record. It also needs a stored state. |
+| One revocation voids all of a partition's promises. | A family that deletes empty members all day would never have any. |
+| Promises are kept by the member's hash. | A name with the same hash would pass for promised, and its part would be dropped. |
+| **The member revokes first, in memory, and changes only afterwards.** | Chosen. |
+
+Each safeguard was taken out in turn.
+
+| without | found by `CarrierSimulationTest` | by `StandingPromisesTest` |
+| --- | --- | --- |
+| the revocation before a deletion | 11 of 15 seeds | yes |
+| the count that voids an overtaken promise | 10 of 78 | yes |
+| the pause in standing promises during a revocation | 10 of 25 | yes |
+| the check that the carrier's partition hasn't been away | 10 of 149 | yes |
+| the check that the member hasn't been away | no | yes |
+| the revocation before an empty member goes | no | yes |
+
+Errands and a carrier's own writes now also wait for the log's linger as appends do, instead of hurrying it, and small plain batches are divided on the node's thread.

@@ -66,4 +66,12 @@ The faults of the third cost 676 and 528 ms, and no rebalance, but that backlog 
 
 So 50,000 records a second is close to what this design carries when nine tenths go to one owner. A record costs that owner four errands or lookups: the promise, the piece, the offer and the receipt.
 A profile, taken on a busy machine, is flat: the compiler has 23% of the nodes' CPU, the node's thread 18%, the bookies' writes 10% and the peers' thread 9%. No small change is left.
-Three larger ones are untried: promises that last for a while, one receipt for an offer instead of one for each member, and offers built from the pieces in hand instead of from the log.
+Three larger ones were proposed: [promises that stand](carriers.md#standing-promises), one confirmation for an offer instead of a receipt for each member, and offers built from the pieces in hand instead of from the log.
+
+## Whole confirmations
+
+The feeder raises its members' fed offsets anyway when its offer is taken, and proves that durable before its next offer. So that offer names the last, and the feed drops the receipts that it has held back.
+A message of its own for that was rejected: an owner that sends nothing for 250 ms has few members to be receipted. Receipts stay as they were for members that have moved, for lost answers, for heirs and for earlier builds, so no format level is needed.
+With the check that all members are still served taken out, 11 of 38 seeds of `FeedSimulationTest` repeated records.
+
+A node's offers now also begin together, in rounds. Each partition's feeder used to keep its own time, and so had a proof, a read and a message of its own.

@@ -207,6 +207,24 @@ class StandingPromisesTest {
     }
 
     @Test
+    void noneStandsOnceAMemberHasSaidThatItWouldRefuseMore() {
+        Pair.run(p -> {
+            p.append();
+            var replies = p.hold(packet -> packet.message() instanceof Carried.Replies);
+            p.send(result -> {});
+            p.s.await("the member has taken its part", () -> !replies.isEmpty());
+            p.s.loseNothing();
+            SimulatedNetwork.Packet reply = replies.get(0);
+            long id = ((Carried.Replies) reply.message()).id();
+            p.s.wire.send(new SimulatedNetwork.Packet(
+                    reply.from(), reply.to(), new Carried.Replies(id, 0, List.of(Carried.Reply.TAKEN_BUT_CROWDED))));
+            p.s.world.runFor(50 * MS);
+
+            assertThat(p.questionsForAnAppend()).isPositive();
+        });
+    }
+
+    @Test
     void aLowerSizeLimitHoldsForTheNextBatch() {
         Pair.run(p -> {
             p.append();

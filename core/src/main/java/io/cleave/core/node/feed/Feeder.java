@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 /** Takes the records of this owner's members to one partition of their feed, with one offer under way at a time. */
 final class Feeder {
     /** Between the beginnings of two offers. A longer one makes fuller batches, and the feed's readers wait for them. */
-    private static final long INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
+    static final long INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
 
     private static final long MISSING_FEED_INTERVAL_NANOS =
             Duration.ofSeconds(1).toNanos();
@@ -69,6 +69,10 @@ final class Feeder {
 
     long dueAtNanos() {
         return dueAtNanos;
+    }
+
+    boolean isCatchingUp() {
+        return dueAtNanos == beganAtNanos;
     }
 
     long offeredBytes() {

@@ -61,6 +61,9 @@ final class Feeders {
     private long sweepAtNanos = Long.MIN_VALUE;
     private boolean isCrowded;
 
+    /** Offers begin together, so that they share a proof, their reads and their messages. */
+    private long roundAtNanos = Long.MIN_VALUE;
+
     /** When to sweep again for members that were passed over. */
     private long returnAtNanos = Long.MAX_VALUE;
 
@@ -224,19 +227,22 @@ final class Feeders {
         }
         shares.clear();
         offering.forEach(feeder -> shares.add(feeder.feedName(), feeder.offeredBytes()));
+        long thisRoundAtNanos = roundAtNanos;
         for (Iterator<Feeder> each = waiting.iterator(); each.hasNext(); ) {
             Feeder feeder = each.next();
             if (!shares.hasRoomFor(feeder.feedName())) {
                 continue;
             }
-            if (feeder.dueAtNanos() <= nowNanos && feeder.begin(nowNanos)) {
+            boolean isDue = feeder.dueAtNanos() <= nowNanos && (thisRoundAtNanos <= nowNanos || feeder.isCatchingUp());
+            if (isDue && feeder.begin(nowNanos)) {
+                roundAtNanos = thisRoundAtNanos <= nowNanos ? nowNanos + Feeder.INTERVAL_NANOS : roundAtNanos;
                 offering.add(feeder);
                 shares.add(feeder.feedName(), feeder.offeredBytes());
                 each.remove();
             } else if (feeder.isIdle()) {
                 each.remove();
             } else {
-                wakeAt = Math.min(wakeAt, feeder.dueAtNanos());
+                wakeAt = Math.min(wakeAt, Math.max(feeder.dueAtNanos(), thisRoundAtNanos));
             }
         }
         return wakeAt;
