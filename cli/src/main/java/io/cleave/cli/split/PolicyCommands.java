@@ -1,5 +1,6 @@
 package io.cleave.cli.split;
 
+import picocli.CommandLine.Parameters;
 import io.cleave.cli.terminal.Columns;
 import io.cleave.cli.terminal.Terminal;
 import io.cleave.core.coordinator.state.Overview;
@@ -13,7 +14,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "policy", description = "Lets the cluster split what stays hot and merge what stays cold by itself.")
+@Command(name = "policy", description = "Steers how the cluster relieves slow and full nodes, and merges what has cooled.")
 public final class PolicyCommands {
     @Command(name = "show", description = "Shows the policy, what it has done, and why it does or doesn't act now.")
     void show(@Mixin Terminal terminal) {
@@ -22,16 +23,15 @@ public final class PolicyCommands {
 
     @Command(
             name = "on",
-            description = "Turns the policy on, or replaces its limits.",
+            description = "Turns the policy on, as it is in a new cluster, and replaces its limits.",
             sortOptions = false,
             footer = "%nExample:%n  cleave policy on --split-above 20000")
     void on(
             @Option(
                             names = "--split-above",
-                            required = true,
                             paramLabel = "N",
                             description =
-                                    "The load, or the appends a second, above which a partition or a node is hot.")
+                                    "Also splits a partition, or relieves a node, with more load or appends a second than this. Default: no limit.")
                     int splitAbove,
             @Option(
                             names = "--merge-below",
@@ -58,7 +58,8 @@ public final class PolicyCommands {
                 mergeBelow,
                 window == null ? null : terminal.duration(window).toMillis(),
                 cooldown == null ? null : terminal.duration(cooldown).toMillis(),
-                atOnce);
+                atOnce,
+                true);
         terminal.show(terminal.connect().setPolicy(order), PolicyCommands::rules);
     }
 
@@ -67,9 +68,30 @@ public final class PolicyCommands {
         terminal.show(terminal.connect().setPolicy(PolicyOrder.OFF), PolicyCommands::rules);
     }
 
+    @Command(name = "pin", description = "Keeps the policy and the rebalancer from changing a partition.")
+    void pin(@Parameters(paramLabel = "PARTITION", description = "Its id.") long partition, @Mixin Terminal terminal) {
+        terminal.show(terminal.connect().pin(partition, true), PolicyCommands::rules);
+    }
+
+    @Command(name = "unpin", description = "Lets them change it again.")
+    void unpin(@Parameters(paramLabel = "PARTITION", description = "Its id.") long partition, @Mixin Terminal terminal) {
+        terminal.show(terminal.connect().pin(partition, false), PolicyCommands::rules);
+    }
+
     private static String rules(PolicyView policy) {
+        return limits(policy)
+                + (policy.pinned().isEmpty()
+                        ? ""
+                        : policy.pinned().stream().map(String::valueOf).collect(Collectors.joining(", ", "\nPinned partitions: ", "")));
+    }
+
+    private static String limits(PolicyView policy) {
         if (!policy.enabled()) {
             return "The policy is off: nothing is split or merged unless somebody asks.";
+        }
+        if (policy.splitAbove() == 0) {
+            return "The policy is on: slow and full nodes lose load, and what it has split is merged after %d s of calm."
+                    .formatted(policy.cooldownMs() / 1000);
         }
         String merging = policy.mergeBelow() == 0
                 ? "never"

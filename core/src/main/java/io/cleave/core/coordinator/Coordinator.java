@@ -273,7 +273,7 @@ public final class Coordinator {
             nodeChecks.visited(index.table().members().size());
             nodesChecked = true;
             failureDetector.tick();
-            failureDetector.slowMachines.tick(index, loads);
+            failureDetector.emptiedMachines.tick(index, loads);
             hotNodes.tick(index);
             heirPlanner.tick(index);
             rebalancer.tick(index);
@@ -318,6 +318,7 @@ public final class Coordinator {
                 () -> revocations.revoke(draft, index.table()),
                 () -> zones.record(draft, index),
                 () -> requests.weigh(draft, index),
+                () -> policyRunner.passOn(draft, index),
                 () -> overfull.relieve(draft, index),
                 () -> adoptions.unstick(draft, index),
                 unlessPolling(() -> progress.record(draft)),
@@ -383,13 +384,14 @@ public final class Coordinator {
         waitingFor.addAll(adoptions.waitingFor());
         waitingFor.addAll(overfull.waitingFor());
         waitingFor.addAll(rebalancer.waitingFor(index));
+        waitingFor.addAll(policyRunner.waitingFor());
         return new Overview(
                 index.table(),
                 failureDetector.reports(),
                 loads.all(),
                 loads.heaviest(),
                 waitingFor,
-                policyRunner.reasoning(index.table().policy()),
+                policyRunner.reasoning(),
                 formats.support(index.table()),
                 heirPlanner.falseSuspicions(),
                 rounds.overview(index.table()),

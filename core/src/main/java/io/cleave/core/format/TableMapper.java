@@ -342,6 +342,8 @@ public final class TableMapper {
                 .setWindowMs(policy.windowMs())
                 .setCooldownMs(policy.cooldownMs())
                 .setAtOnce(policy.atOnce())
+                .setReliefOff(!policy.relieves())
+                .addAllPins(map(policy.pins(), RingMapper::toProto))
                 .build();
     }
 
@@ -351,7 +353,9 @@ public final class TableMapper {
                 proto.getMergeBelow(),
                 proto.getWindowMs(),
                 proto.getCooldownMs(),
-                proto.getAtOnce());
+                proto.getAtOnce(),
+                !proto.getReliefOff(),
+                map(proto.getPinsList(), RingMapper::fromProto));
     }
 
     static TableProto.Family toProto(Family family) {

@@ -1,5 +1,6 @@
 package io.cleave.core.format;
 
+import io.cleave.core.metrics.Strain;
 import io.cleave.core.metrics.RoundTrip;
 import io.cleave.core.metrics.Stages;
 import io.cleave.core.metrics.Timings;
@@ -18,6 +19,9 @@ final class TimingsMapper {
                 .setLogWriteMicros(stages.logWriteMicros())
                 .setSyncMicros(stages.syncMicros())
                 .setStallMicros(stages.stallMicros())
+                .setBusyPercent(timings.strain().busyPercent())
+                .setPresentQueueMicros(timings.strain().queueMicros())
+                .setPresentStallMicros(timings.strain().stallMicros())
                 .addAllCopies(toProto(timings.copies()))
                 .addAllRelays(toProto(timings.relays()))
                 .build();
@@ -32,7 +36,8 @@ final class TimingsMapper {
                         proto.getSyncMicros(),
                         proto.getStallMicros()),
                 fromProto(proto.getCopiesList()),
-                fromProto(proto.getRelaysList()));
+                fromProto(proto.getRelaysList()),
+                new Strain(proto.getBusyPercent(), proto.getPresentQueueMicros(), proto.getPresentStallMicros()));
     }
 
     private static List<ControlProto.RoundTrip> toProto(List<RoundTrip> trips) {

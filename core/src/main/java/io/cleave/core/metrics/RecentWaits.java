@@ -58,6 +58,18 @@ public final class RecentWaits {
         return Math.max(1, (sum - worst) / (known - 1) / 1000);
     }
 
+    /** The time that it has taken, at least, in two of the last few spells. It is 0 if too little is known. */
+    long lastingMicros(int few, long nowNanos) {
+        long worst = 0;
+        long second = 0;
+        for (long spell = Math.max(0, spells - few); spell < spells; spell++) {
+            long mean = means[(int) (spell % SPELLS)];
+            second = Math.max(second, Math.min(worst, mean));
+            worst = Math.max(worst, mean);
+        }
+        return isForgotten(nowNanos) ? 0 : second / 1000;
+    }
+
     private boolean isForgotten(long nowNanos) {
         return nowNanos - closedAtNanos > lastsNanos;
     }

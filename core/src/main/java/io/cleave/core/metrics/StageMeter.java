@@ -1,5 +1,6 @@
 package io.cleave.core.metrics;
 
+import java.util.function.IntSupplier;
 import io.cleave.core.Clock;
 import java.time.Duration;
 import java.util.List;
@@ -44,6 +45,7 @@ public final class StageMeter {
     private final Growth logWrites;
     private Growth syncs;
     private Supplier<Duration> syncingFor = () -> Duration.ZERO;
+    private IntSupplier busyPercent = () -> 0;
     private volatile Stages reported = Stages.UNKNOWN;
 
     public StageMeter(NodeLatencies totals, Clock clock) {
@@ -61,6 +63,11 @@ public final class StageMeter {
         this.syncingFor = syncingFor;
     }
 
+    /** @param busyPercent as in {@link Strain}; it is asked once for each report */
+    public void watchCpu(IntSupplier busyPercent) {
+        this.busyPercent = busyPercent;
+    }
+
     /** Call it in each turn, with the next moment that the thread has fixed in advance. It returns when to be called again. */
     public long running(long nowNanos, long nextWakeNanos) {
         return stalls.running(nowNanos, nextWakeNanos);
@@ -76,7 +83,8 @@ public final class StageMeter {
                 Math.max(syncs.micros(now), syncing >= HANGING_MICROS ? syncing : 0),
                 stalls.micros(now));
         reported = stages;
-        return new Timings(stages, copies, relays);
+        Strain strain = new Strain(busyPercent.getAsInt(), queue.recent.lastingMicros(2, now), stalls.lastingMicros(now));
+        return new Timings(stages, copies, relays, strain);
     }
 
     /** Unlike the rest, any thread may call this. */

@@ -40,6 +40,11 @@ final class StallMeter {
         return Math.min(dueNanos, nextWakeNanos);
     }
 
+    /** Stops come at random, so a thread that is starved still has a good spell now and then. */
+    long lastingMicros(long nowNanos) {
+        return lateness.lastingMicros(3, nowNanos);
+    }
+
     long micros(long nowNanos) {
         return lateness.micros(nowNanos);
     }

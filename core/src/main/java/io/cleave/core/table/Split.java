@@ -68,6 +68,10 @@ public record Split(
         return children.size() == 1 ? Kind.MOVE : Kind.SPLIT;
     }
 
+    public boolean isPolicys() {
+        return terms.requestedBy().equals(Policy.NAME);
+    }
+
     boolean names(Incarnation incarnation) {
         return source.equals(incarnation)
                 || children.stream()

@@ -31,7 +31,7 @@ public final class Table {
             List.of(),
             0,
             0,
-            Policy.OFF,
+            Policy.DEFAULT,
             FormatLevel.FIRST,
             Retention.DEFAULT,
             List.of(),

@@ -2,6 +2,10 @@ package io.cleave.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.table.FormatLevel;
+import io.cleave.core.metrics.NodeLatencies;
+import io.cleave.core.metrics.StageMeter;
 import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.table.Commit;
@@ -19,6 +23,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A process that is known to have gone is evicted early, and one that is probably only slow is evicted late. */
 class MachineHealthTest {
     private final ScriptedCluster stage = new ScriptedCluster();
+
+    MachineHealthTest() {
+        stage.nodes.forEach(node -> node.stalls = new StageMeter(new NodeLatencies(), stage));
+    }
 
     @Test
     void theProcessesOfOneMachineAreNotWaitedForOnceTheyHaveGone() {
@@ -49,14 +57,13 @@ class MachineHealthTest {
 
     @Test
     void soDoesOneThatIsAlsoHot() {
+        stage.ask(new OperatorRequest.RaiseFormatLevel(FormatLevel.newest(), "ada"));
         stage.heat.put(0L, 40_000.0);
         List.of(0, 3).forEach(node -> stage.nodes.get(node).heartbeatMs = 400);
         long hash = stage.partition(0).range().first();
-        stage.run(120_000);
+        stage.run(3000);
 
-        KnownBug.stillShows(
-                "slow-machine-keeps-its-partitions",
-                () -> assertThat(stage.table.partitionOf(hash).owner().node()).isNotIn(0, 3));
+        assertThat(stage.table.partitionOf(hash).owner().node()).isNotIn(0, 3);
     }
 
     @Test

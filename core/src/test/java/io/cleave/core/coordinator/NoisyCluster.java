@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator;
 
+import io.cleave.core.metrics.Strain;
 import io.cleave.core.coordinator.ScriptedCluster.Actor;
 import io.cleave.core.metrics.Stages;
 import io.cleave.core.metrics.Timings;
@@ -37,7 +38,7 @@ final class NoisyCluster {
     private final double[] backlogs;
     private double[] rates;
 
-    NoisyCluster(int nodes, int machines, boolean shedsLoad) {
+    NoisyCluster(int nodes, int machines) {
         stolenCores = new double[machines];
         backlogs = new double[nodes];
         rates = new double[nodes];
@@ -45,7 +46,7 @@ final class NoisyCluster {
                 .mapToObj(node -> new Actor(node, Address.ANY_DISK, "m" + node % machines))
                 .toList();
         founders.forEach(node -> node.heartbeatMs = 200);
-        stage = new ScriptedCluster(founders, 4 * nodes, FormatLevel.newest(), 0, shedsLoad);
+        stage = new ScriptedCluster(founders, 4 * nodes, FormatLevel.newest());
         hot = stage.ownedBy(0).get(0).range();
         stage.heatOf = this::rateOf;
     }
@@ -110,7 +111,8 @@ final class NoisyCluster {
         backlogs[node] = Math.max(0, kept + (rates[node] - stored) * STEP_MS / 1000);
         long stall = 100 + (long) (lost * LEFT_OF_A_STOP_MICROS);
         long queue = 1000 + (long) (1e6 * backlogs[node] / stored);
-        stage.nodes.get(node).timings =
-                new Timings(new Stages(0, queue, 2000 + stall, 500, stall), List.of(), List.of());
+        int busyPercent = (int) (100 * (backlogs[node] > 0 ? stored : rates[node]) / capacity);
+        stage.nodes.get(node).timings = new Timings(
+                new Stages(0, queue, 2000 + stall, 500, stall), List.of(), List.of(), new Strain(busyPercent, queue, stall));
     }
 }

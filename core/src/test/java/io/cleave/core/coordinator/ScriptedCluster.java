@@ -2,6 +2,9 @@ package io.cleave.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.table.Policy;
+import org.jspecify.annotations.Nullable;
+import io.cleave.core.metrics.StageMeter;
 import io.cleave.core.Clock;
 import io.cleave.core.coordinator.request.Basis;
 import io.cleave.core.coordinator.request.Cut;
@@ -92,6 +95,11 @@ final class ScriptedCluster implements Clock {
         int warnings;
         int machineBusyPercent;
         Timings timings = Timings.UNKNOWN;
+
+        /** If set, it reports how late it was run: it is stopped while it is silent, and between heartbeats that come late. */
+        @Nullable
+        StageMeter stalls;
+
         List<Integer> toldSlow = List.of();
         List<HashRange> warnedOf = List.of();
         Incarnation following = Incarnation.NONE;
@@ -164,18 +172,13 @@ final class ScriptedCluster implements Clock {
     }
 
     ScriptedCluster(List<Actor> founders, int partitions, int formatLevel, int followTopics) {
-        this(founders, partitions, formatLevel, followTopics, false);
-    }
-
-    ScriptedCluster(List<Actor> founders, int partitions, int formatLevel, int followTopics, boolean sheds) {
         settings = new CoordinatorSettings(
                         SETTINGS.nodeTimeout(),
                         SETTINGS.grace(),
                         SETTINGS.splitDeadline(),
                         founders.size(),
                         SETTINGS.hotAbove())
-                .followingFrom(followTopics)
-                .sheddingLoad(sheds);
+                .followingFrom(followTopics);
         commit(new Change.Seed("test", partitions), 1);
         if (formatLevel > FormatLevel.FIRST) {
             commit(new Change.RaiseFormatLevel(formatLevel), 1);
@@ -199,6 +202,7 @@ final class ScriptedCluster implements Clock {
         for (long end = nowMs + ms; nowMs < end; ) {
             nowMs += STEP_MS;
             thread.execute(coordinator::tick);
+            nodes.forEach(this::measure);
             nodes.stream()
                     .filter(node -> !node.silent && nowMs % node.heartbeatMs == 0)
                     .forEach(this::speak);
@@ -342,7 +346,8 @@ final class ScriptedCluster implements Clock {
             Partition is = decision.after().partitionOf(was.range().first());
             if (is.id() == was.id()
                     && !is.owner().equals(was.owner())
-                    && !was.owner().equals(Incarnation.NONE)) {
+                    && !was.owner().equals(Incarnation.NONE)
+                    && !(table.isLive(was.owner()) && decision.commit().who().equals(Policy.NAME))) {
                 assertThat(closedLogs.contains(was.owner().logId()))
                         .as("%s's log is closed before its failover", was.owner())
                         .isTrue();
@@ -354,6 +359,13 @@ final class ScriptedCluster implements Clock {
                 .as("a node makes the same ring of the commit")
                 .isTrue();
         thread.execute(() -> coordinator.landed(decision));
+    }
+
+    private void measure(Actor node) {
+        if (node.stalls != null && !node.silent && (node.heartbeatMs <= 200 || nowMs % node.heartbeatMs == 0)) {
+            node.stalls.running(nanos(), nanos() + 200_000_000);
+            node.timings = node.stalls.report(List.of(), List.of());
+        }
     }
 
     private void speak(Actor node) {

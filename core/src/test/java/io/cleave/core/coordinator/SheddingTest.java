@@ -2,6 +2,10 @@ package io.cleave.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.table.Partition;
+import io.cleave.core.table.Policy;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
 import java.io.IOException;
@@ -18,7 +22,7 @@ class SheddingTest {
     private static final int RECORDED_MACHINES = 50;
     private static final Split.Terms PACED = new Split.Terms(10, false, -1, "ada", "");
 
-    private NoisyCluster cluster = calm(true);
+    private NoisyCluster cluster = calm();
 
     @Test
     void aSlowOwnerLosesItsHotPartitionWholeWithinASecond() {
@@ -34,12 +38,105 @@ class SheddingTest {
     }
 
     @Test
-    void nothingIsShedUnlessThatIsTurnedOn() {
-        cluster = calm(false);
+    void nothingIsShedOnceThePolicyIsOff() {
+        cluster.stage.ask(new OperatorRequest.SetPolicy(Policy.OFF, "ada"));
+        cluster.stage.replaceCoordinator();
         cluster.stolenCores[0] = 4;
-        cluster.run(10_000);
+        cluster.run(40_000);
 
-        assertThat(cluster.changes()).isZero();
+        assertThat(cluster.splits()).isEmpty();
+    }
+
+    @Test
+    void aPinnedPartitionStaysUntilItIsUnpinned() {
+        Partition hot = cluster.hotPartitions().get(0);
+        cluster.stage.ask(new OperatorRequest.Pin(hot.id(), true, "ada"));
+        cluster.stage.ask(new OperatorRequest.SetPolicy(new Policy(20_000, 0, 1000, 1000, 2), "ada"));
+        cluster.stolenCores[0] = 4;
+        cluster.run(40_000);
+        assertThat(cluster.hotPartitions()).containsExactly(hot);
+        assertThat(cluster.stage.overview().policy().reasons()).anyMatch(reason -> reason.contains("pinned"));
+
+        cluster.stage.ask(new OperatorRequest.Pin(hot.id(), false, "ada"));
+        cluster.run(1000);
+        assertThat(cluster.hotPartitions()).doesNotContain(hot);
+    }
+
+    @Test
+    void oneHiccupMovesNothing() {
+        cluster.hotRate = 10_000;
+        cluster.stolenCores[0] = 6;
+        cluster.run(200);
+        cluster.stolenCores[0] = 0;
+        cluster.run(5000);
+
+        assertThat(cluster.splits()).isEmpty();
+    }
+
+    @Test
+    void aClimbingLoadIsSplitBeforeAnythingQueues() {
+        cluster.hotRate = 7500;
+        cluster.run(5000);
+        for (int step = 0; step < 100; step++) {
+            cluster.hotRate += 3000;
+            cluster.run(100);
+            assertThat(cluster.hasBacklog()).as("a backlog at %s", cluster.hotRate).isFalse();
+        }
+
+        assertThat(cluster.stage.commits).anyMatch(commit -> commit.why().contains("its load is climbing"));
+    }
+
+    @Test
+    void whatItHasSplitIsMergedOnceItHasCooledAndAnOperatorsSplitIsNot() {
+        int partitions = cluster.stage.table.partitions().size();
+        cluster.stage.split(cluster.stage.ownedBy(5).get(0).id());
+        cluster.hotRate = 150_000;
+        cluster.run(10_000);
+        assertThat(cluster.hotPartitions()).hasSizeGreaterThan(2);
+
+        cluster.stage.replaceCoordinator();
+        cluster.hotRate = 100;
+        cluster.run(1_000_000);
+        assertThat(cluster.hotPartitions()).hasSize(1);
+        assertThat(cluster.stage.table.partitions()).hasSize(partitions + 1);
+    }
+
+    @Test
+    void anOperatorsSplitFollowsAPartitionThatHasJustBeenMoved() {
+        long known = cluster.hotPartitions().get(0).id();
+        cluster.stolenCores[0] = 2.8;
+        cluster.run(1000);
+        long moved = cluster.hotPartitions().get(0).id();
+
+        assertThat(cluster.stage.split(known).parent()).isEqualTo(moved).isNotEqualTo(known);
+    }
+
+    @Test
+    void whatAnOperatorHasAbortedIsNotBegunAgainAtOnce() {
+        cluster.stage.copied = 0.1;
+        cluster.stolenCores[0] = 2.8;
+        cluster.run(1000);
+        cluster.stage.granted(new OperatorRequest.Abort(cluster.splits().get(0).id(), "ada"));
+        cluster.run(20_000);
+
+        assertThat(cluster.changes()).isEqualTo(1);
+    }
+
+    @Test
+    void aSlowMachineOfAnEvenlyLoadedClusterIsEmptiedAndLaterFilledAgain() {
+        cluster = new NoisyCluster(6, 6);
+        cluster.rateOfEachNode = 2000;
+        cluster.hotRate = 500;
+        cluster.run(10_000);
+        cluster.stolenCores[0] = 4;
+        cluster.run(4000);
+        assertThat(cluster.stage.ownedBy(0)).isEmpty();
+
+        cluster.run(120_000);
+        assertThat(cluster.stage.ownedBy(0)).isEmpty();
+        cluster.stolenCores[0] = 0;
+        cluster.run(120_000);
+        assertThat(cluster.stage.ownedBy(0)).isNotEmpty();
     }
 
     @Test
@@ -69,21 +166,37 @@ class SheddingTest {
         assertThat(cluster.changes()).isLessThanOrEqualTo(3);
     }
 
-    @Test
-    void aPacedSplitIsHurriedAndNotAborted() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPacedOrHeldSplitGoesOnAsItWasWithAQuickSource(boolean held) {
         cluster.stage.copied = 0.1;
-        Split split = cluster.stage.granted(
-                ScriptedCluster.divide(cluster.hotPartitions().get(0).id(), 2, PACED));
+        Split.Terms terms = new Split.Terms(10, held, -1, "ada", "");
+        Split split = cluster.stage.granted(ScriptedCluster.divide(cluster.hotPartitions().get(0).id(), 2, terms));
         cluster.stolenCores[0] = 4;
         cluster.run(1000);
 
-        assertThat(cluster.stage.now(split).phase()).isEqualTo(Phase.INTENT);
+        Split now = cluster.stage.now(split);
+        assertThat(now.phase()).isEqualTo(Phase.INTENT);
+        assertThat(now.terms()).isEqualTo(terms);
+        assertThat(now.source()).isEqualTo(cluster.hotPartitions().get(0).owner());
+        assertThat(cluster.stolenFrom(now.source().node())).isZero();
+    }
+
+    @Test
+    void aPaceIsLiftedOnlyWhenNoOneNodeHasCaughtUpForSeconds() {
+        cluster.stage.copied = 0.1;
+        Split split = cluster.stage.granted(ScriptedCluster.divide(cluster.hotPartitions().get(0).id(), 2, PACED));
+        cluster.hotRate = 90_000;
+        cluster.run(4000);
+        assertThat(cluster.stage.now(split).terms()).isEqualTo(PACED);
+
+        cluster.run(2000);
         assertThat(cluster.stage.now(split).terms().topicsPerSecond()).isZero();
     }
 
     @Test
     void withEvenLoadOnHealthyMachinesNothingMovesInTenMinutes() {
-        cluster = new NoisyCluster(12, 6, true);
+        cluster = new NoisyCluster(12, 6);
         cluster.rateOfEachNode = 20_000;
         cluster.hotRate = 5000;
         cluster.run(600_000);
@@ -107,7 +220,7 @@ class SheddingTest {
         cluster.run(30_000);
 
         assertThat(cluster.changes()).isEqualTo(changes).isLessThanOrEqualTo(1);
-        assertThat(cluster.stage.overview().policy().reasons())
+        assertThat(cluster.stage.overview().waitingFor())
                 .singleElement()
                 .asString()
                 .contains("add nodes");
@@ -118,7 +231,7 @@ class SheddingTest {
     @CsvSource({"400, 2", "1000, 1"})
     void theRecordedSlowMachinesCauseFewMovesAndNoEviction(int nodes, int recording) throws IOException {
         List<String> seconds = Files.readAllLines(Path.of("../workloads/stolen-cores-" + recording + ".csv"));
-        cluster = new NoisyCluster(nodes, RECORDED_MACHINES, true);
+        cluster = new NoisyCluster(nodes, RECORDED_MACHINES);
         long ringBefore = cluster.stage.table.ringVersion();
         for (String second : seconds.subList(1, seconds.size())) {
             String[] cores = second.split(",", -1);
@@ -133,8 +246,8 @@ class SheddingTest {
         assertThat(cluster.stage.commits).noneMatch(commit -> commit.why().contains("evicted"));
     }
 
-    private static NoisyCluster calm(boolean shedsLoad) {
-        NoisyCluster calm = new NoisyCluster(24, 12, shedsLoad);
+    private static NoisyCluster calm() {
+        NoisyCluster calm = new NoisyCluster(24, 12);
         calm.run(35_000);
         return calm;
     }

@@ -31,9 +31,12 @@ public record ClusterSpec(
         Map<Setting, String> settings,
         @Nullable KeyFolder keys) {
 
-    /** On three machines, with three store members, one coordinator and sixteen partitions. */
+    /**
+     * On three machines, with three store members, one coordinator and sixteen partitions. No owner is relieved, since tests share
+     * a machine on which any node may be slow, and most say themselves where partitions go.
+     */
     public static ClusterSpec ofNodes(int nodes) {
-        return new ClusterSpec(nodes, 3, 0, 3, 1, 16, Map.of(), null);
+        return new ClusterSpec(nodes, 3, 0, 3, 1, 16, Map.of(), null).withRelief(false);
     }
 
     /** The layout of docs/operating/deploying.md: three processes, each a node, a coordinator and a store member. */
@@ -53,6 +56,13 @@ public record ClusterSpec(
                         null)
                 .with(Setting.LEASE, cluster.lease().toMillis() + "ms")
                 .with(Setting.GOSSIP_DELAY, cluster.gossipDelay().toMillis() + "ms");
+    }
+
+    /** With it, the servers' own default applies, so builds that don't know the setting can run. */
+    public ClusterSpec withRelief(boolean on) {
+        Map<Setting, String> others = new HashMap<>(settings);
+        others.compute(Setting.RELIEF_ABOVE, (setting, was) -> on ? null : "0");
+        return new ClusterSpec(nodes, machines, zones, storeMembers, coordinators, partitions, Map.copyOf(others), keys);
     }
 
     public ClusterSpec withMachines(int count) {

@@ -41,6 +41,7 @@ final class SoakCommand extends PlainCommand {
             throw new LabException(folder + " holds a cluster's data, which a soak would delete; give another folder");
         }
         ClusterSpec spec = ClusterSpec.ofNodes(4)
+                .withRelief(true)
                 .withMachines(4)
                 .with(Setting.RETENTION, retention)
                 .with(Setting.HISTORY, "256");

@@ -79,6 +79,7 @@ public final class UpCommand extends PlainCommand {
                 cluster.resume();
             } else {
                 ClusterSpec spec = engine.applyTo(ClusterSpec.ofNodes(nodeCount))
+                        .withRelief(true)
                         .withMachines(nodeCount)
                         .withCoordinators(2)
                         .withPartitions(partitionCount);

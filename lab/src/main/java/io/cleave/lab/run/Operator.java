@@ -78,7 +78,7 @@ final class Operator {
 
     void applyPolicy(Workload.Cluster cluster) {
         if (cluster.autoSplitAbove() > 0) {
-            admin.setPolicy(new PolicyOrder(cluster.autoSplitAbove(), null, null, null, null));
+            admin.setPolicy(PolicyOrder.withLimit(cluster.autoSplitAbove()));
         }
     }
 

@@ -63,8 +63,8 @@ public final class UpgradeAudit {
 
     private ClusterSpec spec(Path keys) {
         ClusterSpec shape = seed % 2 == 0
-                ? ClusterSpec.ofAllRoles()
-                : ClusterSpec.ofNodes(4).withMachines(4).withCoordinators(2);
+                ? ClusterSpec.ofAllRoles().withRelief(true)
+                : ClusterSpec.ofNodes(4).withRelief(true).withMachines(4).withCoordinators(2);
         return shape.withPartitions(5)
                 .with(Setting.RETENTION, RETENTION.toSeconds() + "s")
                 .with(Setting.REPAIR_DELAY, "3s")

@@ -123,7 +123,7 @@ class ConsoleSlipsIT {
 
     @Test
     void anOldDialogDoesNotTurnThePolicyOnAgain() {
-        admin.setPolicy(new PolicyOrder(900_000, 0, null, null, null));
+        admin.setPolicy(new PolicyOrder(900_000, 0, null, null, null, null));
         browser.click("[data-action=policy]");
         browser.awaitCount("#rules[open]", 1);
         admin.setPolicy(PolicyOrder.OFF);

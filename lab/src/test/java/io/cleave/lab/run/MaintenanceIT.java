@@ -44,7 +44,7 @@ class MaintenanceIT {
     void splittingMergingMovingAndDrainingLoseNothing() throws Exception {
         underLoad(cluster -> {
             AdminClient admin = cluster.admin();
-            admin.setPolicy(new PolicyOrder(650, 0, 2000L, null, null));
+            admin.setPolicy(new PolicyOrder(650, 0, 2000L, null, null, null));
             eventually(() -> admin.splits().stream().anyMatch(split -> split.phase() == Phase.DONE));
             admin.setPolicy(PolicyOrder.OFF);
             SplitView split = admin.splits().get(0);
@@ -89,7 +89,7 @@ class MaintenanceIT {
     }
 
     private void underLoad(Consumer<LocalCluster> maintenance) throws Exception {
-        try (RunningCluster stage = RunningCluster.start(WORKLOAD, ClusterSpec.of(WORKLOAD.cluster()), folder)) {
+        try (RunningCluster stage = RunningCluster.start(WORKLOAD, ClusterSpec.of(WORKLOAD.cluster()).withRelief(false), folder)) {
             // Records are read back only after the maintenance, however long that takes on this machine.
             CompletableFuture<Void> done = CompletableFuture.runAsync(() -> {
                 eventually(() -> stage.cluster().admin().status().topics()

@@ -98,7 +98,7 @@ final class RecordedContents implements AutoCloseable {
     }
 
     void create() throws Exception {
-        cluster.admin().setPolicy(new PolicyOrder(SPLIT_ABOVE, 0, null, null, null));
+        cluster.admin().setPolicy(new PolicyOrder(SPLIT_ABOVE, 0, null, null, null, null));
         NewTopic stock = new NewTopic(STOCK_TOPIC, 2, (short) 3).configs(Map.of("max.message.bytes", "12345"));
         admin.createTopics(List.of(stock, new NewTopic(RETRIED_TOPIC, 1, (short) 3)))
                 .all()

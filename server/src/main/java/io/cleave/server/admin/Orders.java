@@ -59,10 +59,14 @@ final class Orders {
         Policy policy = new Policy(
                 order.splitAbove(),
                 Objects.requireNonNullElse(order.mergeBelow(), order.splitAbove() / 4),
-                Objects.requireNonNullElse(order.windowMs(), Policy.OFF.windowMs()),
-                Objects.requireNonNullElse(order.cooldownMs(), Policy.OFF.cooldownMs()),
-                Objects.requireNonNullElse(order.atOnce(), Policy.OFF.atOnce()));
-        return new OperatorRequest.SetPolicy(policy, call.caller());
+                Objects.requireNonNullElse(order.windowMs(), Policy.DEFAULT.windowMs()),
+                Objects.requireNonNullElse(order.cooldownMs(), Policy.DEFAULT.cooldownMs()),
+                Objects.requireNonNullElse(order.atOnce(), Policy.DEFAULT.atOnce()));
+        boolean enabled = Objects.requireNonNullElse(order.enabled(), policy.hasLimits());
+        if (!enabled && policy.hasLimits()) {
+            throw AdminException.invalid("a policy that is off has no limits; leave out 'enabled' or the limits");
+        }
+        return new OperatorRequest.SetPolicy(policy.relieving(enabled), call.caller());
     }
 
     static OperatorRequest formatLevel(HttpCall call) {

@@ -1,5 +1,6 @@
 package io.cleave.server.admin;
 
+import io.cleave.server.admin.api.PolicyView;
 import io.cleave.core.coordinator.request.OperatorAnswer;
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.server.admin.api.AdminException;
@@ -98,6 +99,13 @@ public final class Routes implements HttpService {
             leaseHolder.ask(Orders.policy(call), call);
             return viewsAfterOrder().policy();
         });
+        json("POST /v1/partitions/{id}/pin", call -> pin(call, true));
+        json("POST /v1/partitions/{id}/unpin", call -> pin(call, false));
+    }
+
+    private PolicyView pin(HttpCall call, boolean pinned) {
+        leaseHolder.ask(new OperatorRequest.Pin(Orders.withoutOptions(call).id(), pinned, call.caller()), call);
+        return viewsAfterOrder().policy();
     }
 
     Set<String> names() {
@@ -125,7 +133,7 @@ public final class Routes implements HttpService {
         if (Console.isFile(call)) {
             return Console.file(call);
         }
-        String path = call.path().replaceFirst("^(/v1/(?:splits|nodes|tokens))/[^/]+", "$1/{id}");
+        String path = call.path().replaceFirst("^(/v1/(?:splits|nodes|tokens|partitions))/[^/]+", "$1/{id}");
         Function<HttpCall, Http.Reply> route = routes.get(call.method() + " " + path);
         if (route == null) {
             boolean otherMethod = names().stream().anyMatch(name -> name.endsWith(" " + path));

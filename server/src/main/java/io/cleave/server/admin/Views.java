@@ -151,12 +151,16 @@ final class Views {
     PolicyView policy() {
         Policy policy = table.policy();
         return new PolicyView(
-                policy.isOn(),
+                policy.hasLimits() || policy.relievesAt(table.formatLevel()),
                 policy.splitAbove(),
                 policy.mergeBelow(),
                 policy.windowMs(),
                 policy.cooldownMs(),
                 policy.atOnce(),
+                table.partitions().stream()
+                        .filter(partition -> policy.isPinned(partition.range()))
+                        .map(Partition::id)
+                        .toList(),
                 overview.policy().reasons(),
                 overview.policy().deeds());
     }

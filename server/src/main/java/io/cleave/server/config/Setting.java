@@ -107,6 +107,11 @@ public enum Setting {
             Kind.NUMBER,
             "10000",
             "appends a second from which a quiet node replays a node's log all the time, ready to inherit; 0 is never"),
+    RELIEF_ABOVE(
+            "relief.above",
+            Kind.NUMBER,
+            "1000",
+            "the load from which the policy finds a partition worth moving off a slow or full owner; 0 is never"),
     GRACE("coordinator.grace", Kind.DURATION, "10s", "the extra wait when several machines fall silent at once"),
     SPLIT_DEADLINE("split.deadline", Kind.DURATION, "30s", "how long a split may go without progress"),
 

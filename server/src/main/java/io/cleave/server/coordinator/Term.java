@@ -15,7 +15,6 @@ import io.cleave.server.admin.Candidate.Standing;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Continuing;
 import io.cleave.server.config.Setting;
-import io.cleave.server.config.Shedding;
 import io.cleave.server.context.ProcessContext;
 import io.cleave.server.health.ClusterSymptoms;
 import io.cleave.server.health.SymptomCollector;
@@ -290,7 +289,7 @@ final class Term implements AutoCloseable {
                 config.number(Setting.HOT_ABOVE),
                 config.number(Setting.FOLLOW_ABOVE),
                 Continuing.FOLLOW_TOPICS,
-                Shedding.IS_ON);
+                config.number(Setting.RELIEF_ABOVE));
     }
 
     @Override

@@ -127,6 +127,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
                 .withRelayBytes(Limits.ofThisMachine(config.flag(Setting.SMALL)).relayedRequestBytes());
         node = new Node(info, settings, environment);
         logs.showDiskTo(node.stages());
+        node.stages().watchCpu(new ProcessCpu()::busyPercent);
         monitor = new NodeMonitor(node, gate);
         endOffsets = new EndOffsets(thread, process.peers(), process.tables()::current);
         groupLag = new GroupLagMonitor(

@@ -124,13 +124,31 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/PolicyView"}}}
         default: {$ref: "#/components/responses/Error"}
     post:
-      summary: Replace the policy. An empty object turns it off
+      summary: Replace the policy, but for its pins. An empty object turns it off
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/PolicyOrder"}}}
       responses:
         "200":
           description: As it now stands.
+          content: {application/json: {schema: {$ref: "#/components/schemas/PolicyView"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/partitions/{id}/pin:
+    post:
+      summary: Keep the policy and the rebalancer from changing a partition's range
+      parameters: [{$ref: "#/components/parameters/Id"}]
+      responses:
+        "200":
+          description: The policy as it now stands.
+          content: {application/json: {schema: {$ref: "#/components/schemas/PolicyView"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/partitions/{id}/unpin:
+    post:
+      summary: Let them change it again
+      parameters: [{$ref: "#/components/parameters/Id"}]
+      responses:
+        "200":
+          description: The policy as it now stands.
           content: {application/json: {schema: {$ref: "#/components/schemas/PolicyView"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/format:
@@ -558,6 +576,7 @@ components:
         window_ms: {type: integer, default: 10000, description: "how long a partition must stay hot"}
         cooldown_ms: {type: integer, default: 300000, description: "how long neighbours must stay cold"}
         at_once: {type: integer, default: 2}
+        enabled: {type: boolean, description: "whether slow and full owners are relieved; true if absent and a limit is given"}
     PolicyView:
       type: object
       properties:
@@ -567,6 +586,7 @@ components:
         window_ms: {type: integer}
         cooldown_ms: {type: integer}
         at_once: {type: integer}
+        pinned: {type: array, items: {type: integer}, description: "the partitions that it leaves where they are"}
         reasons: {type: array, items: {type: string}, description: "what it made of the cluster when it last looked"}
         deeds: {type: array, items: {type: object, properties: {at_ms: {type: integer}, what: {type: string}}}}
     ScopeView:

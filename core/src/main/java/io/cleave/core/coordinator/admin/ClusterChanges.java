@@ -1,5 +1,8 @@
 package io.cleave.core.coordinator.admin;
 
+import java.util.ArrayList;
+import io.cleave.core.ring.HashRanges;
+import io.cleave.core.ring.HashRange;
 import io.cleave.core.coordinator.request.OperatorAnswer;
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.coordinator.request.PolicyVerdict;
@@ -28,6 +31,7 @@ final class ClusterChanges {
 
     private static final long LONGEST_COOLDOWN_MS = Duration.ofDays(30).toMillis();
     private static final int MAX_AT_ONCE = 16;
+    private static final int MAX_PINS = 256;
 
     private final CommitDraft draft;
     private final Table table;
@@ -48,6 +52,8 @@ final class ClusterChanges {
             return change(split, paced, "is paced at " + pace.topicsPerSecond() + " topics a second");
         } else if (request instanceof OperatorRequest.Hold hold) {
             return hold(known(hold.split()), hold.held());
+        } else if (request instanceof OperatorRequest.Pin pin) {
+            return pin(pin);
         }
         return request instanceof OperatorRequest.SetPolicy set
                 ? setPolicy(set.policy())
@@ -111,7 +117,34 @@ final class ClusterChanges {
         return new OperatorAnswer.OfMember(changed);
     }
 
-    private OperatorAnswer setPolicy(Policy policy) {
+    private OperatorAnswer pin(OperatorRequest.Pin request) {
+        HashRange range = table.partition(request.partition())
+                .orElseThrow(() -> RefusedException.unknown(
+                        "there is no partition " + request.partition() + "; 'cleave partition list' shows them"))
+                .range();
+        if (request.pinned() && table.formatLevel() < FormatLevel.EIGHTH) {
+            throw RefusedException.conflict(
+                    "a pin needs format level 8; upgrade every process, and then run 'cleave format raise'");
+        }
+        List<HashRange> pins = new ArrayList<>(
+                new HashRanges(table.policy().pins()).without(List.of(range)).toList());
+        if (request.pinned()) {
+            pins.add(range);
+        }
+        Policy policy = table.policy().withPins(new HashRanges(pins).toList());
+        if (request.pinned() && policy.pins().size() > MAX_PINS) {
+            throw RefusedException.conflict(MAX_PINS + " ranges are pinned already; unpin one, or turn the policy off");
+        }
+        if (!policy.equals(table.policy())) {
+            draft.add(new Change.PutPolicy(policy));
+            draft.because("partition " + request.partition() + (request.pinned() ? " is pinned" : " is no longer pinned"));
+        }
+        return new OperatorAnswer.OfPolicy(policy);
+    }
+
+    private OperatorAnswer setPolicy(Policy wanted) {
+        Policy policy = wanted.withPins(table.policy().pins())
+                .relieving(wanted.relieves() || table.formatLevel() < FormatLevel.EIGHTH);
         if (policy.mergeBelow() < 0 || policy.splitAbove() < 2L * policy.mergeBelow()) {
             throw RefusedException.invalid(
                     "the limit for merging is from 0 to half that for splitting, or the two would undo each other");
@@ -128,12 +161,12 @@ final class ClusterChanges {
         if (!policy.equals(table.policy())) {
             draft.add(new Change.PutPolicy(policy));
             draft.because(
-                    policy.isOn()
+                    policy.hasLimits()
                             ? "the policy splits above %s and merges below %s"
                                     .formatted(
                                             PolicyVerdict.rate(policy.splitAbove()),
                                             PolicyVerdict.rate(policy.mergeBelow()))
-                            : "the policy is off");
+                            : policy.relievesAt(table.formatLevel()) ? "the policy is on, without a limit" : "the policy is off");
         }
         return new OperatorAnswer.OfPolicy(policy);
     }

@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator.admin;
 
+import io.cleave.core.table.Policy;
 import io.cleave.core.Units;
 import io.cleave.core.coordinator.expiry.KeepingMemory;
 import io.cleave.core.coordinator.membership.FailureDetector;
@@ -62,11 +63,13 @@ public final class PendingRequests {
         final Basis basis;
         final Consumer<OperatorAnswer> reply;
         final long askedAt;
+        final String why;
 
         @Nullable
         Partition surveying;
 
-        Waiting(OperatorRequest request, Basis basis, Consumer<OperatorAnswer> reply, long askedAt) {
+        Waiting(OperatorRequest request, Basis basis, Consumer<OperatorAnswer> reply, long askedAt, String why) {
+            this.why = why;
             this.basis = basis;
             this.request = request;
             this.reply = reply;
@@ -116,8 +119,13 @@ public final class PendingRequests {
     }
 
     public void add(OperatorRequest request, Basis basis, Consumer<OperatorAnswer> reply) {
+        add(request, basis, "", reply);
+    }
+
+    /** @param why for the table's history, if the request opens a split record */
+    public void add(OperatorRequest request, Basis basis, String why, Consumer<OperatorAnswer> reply) {
         if (queue.size() < MAX_WAITING) {
-            queue.add(new Waiting(request, basis, reply, time.now()));
+            queue.add(new Waiting(request, basis, reply, time.now(), why));
         } else {
             reply.accept(RefusedException.notYet("too many requests are waiting; try again shortly")
                     .answer());
@@ -299,14 +307,14 @@ public final class PendingRequests {
         check(request, index);
         Partition parent = request.partition() == OperatorRequest.BUSIEST
                 ? busiest(waiting, index)
-                : known(request.partition(), index);
+                : known(afterPolicysMoves(request, index.table()), index);
         Set<Split> inTheWay = new LinkedHashSet<>();
         claim(parent, index).ifPresent(inTheWay::add);
         if (request.terms().isMerge()) {
             claim(neighbour(parent, request, index), index).ifPresent(inTheWay::add);
         }
         waiting.surveying = parent;
-        Surveyed survey = surveys.of(parent, index)
+        Surveyed survey = surveyFor(request, parent, index)
                 .filter(answer -> index.table().isLive(parent.owner()))
                 .orElseThrow(() -> RefusedException.notYet(
                         "partition %d isn't being served just now; 'cleave status' says why".formatted(parent.id())));
@@ -319,8 +327,37 @@ public final class PendingRequests {
             draft.put(split);
             draft.onLanding(() -> loads.planned(split, plan.loads()));
             draft.because("intent of %s, of partition %d".formatted(SplitEdits.name(split), parent.id()));
+            if (!waiting.why.isEmpty()) {
+                draft.because(waiting.why);
+            }
         }
         return plan;
+    }
+
+    /** What is moved whole needs no cut, and an owner that the policy relieves would be slow to answer. */
+    private Optional<Surveyed> surveyFor(OperatorRequest.Start request, Partition parent, TableIndex index) {
+        if (request instanceof OperatorRequest.Move && request.who().equals(Policy.NAME)) {
+            Control.PartitionLoad known = loads.of(parent);
+            return Optional.of(
+                    new Surveyed(0, List.of(new Control.Slice(parent.range(), known.topics(), known.load())), List.of()));
+        }
+        return surveys.of(parent, index);
+    }
+
+    /** A move gives a partition a new id, which an operator can't foresee. One that has been given orders since is another matter. */
+    private static long afterPolicysMoves(OperatorRequest.Start request, Table table) {
+        long id = request.partition();
+        for (Split split : request.who().equals(Policy.NAME) ? List.<Split>of() : table.splits()) {
+            long child = split.children().get(0).partition();
+            if (split.parent() == id
+                    && split.kind() == Split.Kind.MOVE
+                    && split.isPolicys()
+                    && (split.phase() == Phase.CUTOVER || split.phase() == Phase.DONE)
+                    && !Subjects.ofPartition(child).everOrdered(table)) {
+                id = child;
+            }
+        }
+        return id;
     }
 
     private static void check(OperatorRequest.Start request, TableIndex index) {
@@ -389,7 +426,7 @@ public final class PendingRequests {
             return Optional.ofNullable(open);
         }
         String busy = "partition %d is part of %s".formatted(partition.id(), SplitEdits.name(open));
-        throw open.kind() == Split.Kind.REBALANCE
+        throw open.kind() == Split.Kind.REBALANCE || open.isPolicys()
                 ? RefusedException.notYet(busy + ", which is about to end; try again shortly")
                 : RefusedException.conflict(busy + "; wait for that to end, or abort it");
     }

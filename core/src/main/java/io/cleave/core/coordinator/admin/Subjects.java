@@ -34,6 +34,8 @@ record Subjects(List<String> set, List<String> assumed) {
             return setting("node/" + loss.node() + "/loss");
         } else if (request instanceof OperatorRequest.SetPolicy) {
             return setting("policy");
+        } else if (request instanceof OperatorRequest.Pin pin) {
+            return setting("partition/" + pin.partition() + "/pin");
         } else if (request instanceof OperatorRequest.RaiseFormatLevel) {
             return setting("format");
         } else if (request instanceof OperatorRequest.SetRetention retention) {
@@ -60,6 +62,10 @@ record Subjects(List<String> set, List<String> assumed) {
             return new Subjects(List.copyOf(given), List.of(token));
         }
         throw new IllegalArgumentException("nothing orders " + request.getClass());
+    }
+
+    static Subjects ofPartition(long id) {
+        return setting("partition/" + id);
     }
 
     /** A basis that is ahead of the table comes from a history that has been given up, or from another cluster. */

@@ -1,5 +1,11 @@
 package io.cleave.core.coordinator.balance;
 
+import io.cleave.core.coordinator.membership.SlowNodes;
+import java.util.stream.Stream;
+import java.util.TreeSet;
+import java.util.SortedSet;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.coordinator.request.PolicyVerdict;
 import io.cleave.core.coordinator.state.PartitionLoads;
@@ -19,7 +25,8 @@ import java.util.Set;
 
 /**
  * The half of the policy that merges. It only undoes splits: it never joins parts of two of the ranges that the ring
- * was seeded with, or a quiet night would leave one partition on one node.
+ * was seeded with, or a quiet night would leave one partition on one node. Unless an operator has set a limit, it undoes only the
+ * policy's own.
  */
 final class AutoMergePlanner {
     private static final int TOPICS_PER_SECOND = 20_000;
@@ -31,7 +38,12 @@ final class AutoMergePlanner {
     /** The last merge in one seeded range, and how often in a row such merges have been regretted. */
     private record Past(long mergedAt, int regrets) {}
 
+    /** An owner with more of its CPU in use is given nothing to merge. */
+    private static final int MOST_BUSY_PERCENT = 40;
+
+    private final int leastLoad;
     private final TermClock time;
+    private final SlowNodes slowNodes;
     private final PartitionLoads loads;
 
     /** Each pair goes by its lower partition. */
@@ -39,8 +51,16 @@ final class AutoMergePlanner {
 
     private final Map<Integer, Past> pasts = new HashMap<>();
 
-    AutoMergePlanner(TermClock time, PartitionLoads loads) {
+    /** The first hashes of the pieces that the policy has cut off. A new lease holder knows those of the splits that the table lists. */
+    private final SortedSet<Long> ownCuts = new TreeSet<>();
+
+    private final Queue<Split> started = new ArrayDeque<>();
+    private boolean hasInherited;
+
+    AutoMergePlanner(int leastLoad, TermClock time, SlowNodes slowNodes, PartitionLoads loads) {
+        this.leastLoad = leastLoad;
         this.time = time;
+        this.slowNodes = slowNodes;
         this.loads = loads;
     }
 
@@ -48,17 +68,18 @@ final class AutoMergePlanner {
     List<PolicyVerdict> look(TableIndex index, long passedMs) {
         Table table = index.table();
         streaks.follow(index);
-        if (table.policy().mergeBelow() == 0) {
+        followCuts(table);
+        Policy policy = table.policy();
+        if (policy.hasLimits() && policy.mergeBelow() == 0) {
             return List.of(PolicyVerdict.nothing("merging is off"));
         }
         List<PolicyVerdict> verdicts = new ArrayList<>();
         Set<Long> taken = new HashSet<>();
-        for (int i = 1; i < table.partitions().size(); i++) {
-            Partition lower = table.partitions().get(i - 1);
-            Partition upper = table.partitions().get(i);
-            if (seededRange(lower.range().first(), table)
-                    == seededRange(upper.range().last(), table)) {
-                boolean cold = heatOf(lower, upper) < table.policy().mergeBelow();
+        for (long cut : policy.hasLimits() ? allCuts(table) : ownCuts) {
+            Partition lower = table.partitionOf(cut - 1);
+            Partition upper = table.partitionOf(cut);
+            if (!lower.equals(upper) && seededRange(lower.range().first(), table) == seededRange(upper.range().last(), table)) {
+                boolean cold = isCold(lower, upper, table) && !policy.isPinned(lower.range()) && !policy.isPinned(upper.range());
                 // A merge is never urgent, so any warmth starts the wait again.
                 streaks.add(lower, cold ? passedMs : -streaks.of(lower), timeoutMs(lower, table));
                 if (cold && !taken.contains(lower.id()) && index.isFree(lower) && index.isFree(upper)) {
@@ -67,19 +88,53 @@ final class AutoMergePlanner {
                 }
             }
         }
-        return verdicts.isEmpty()
+        return verdicts.isEmpty() && policy.hasLimits()
                 ? List.of(PolicyVerdict.nothing("nothing to merge: no two idle parts of a split have under %s together"
-                        .formatted(PolicyVerdict.rate(table.policy().mergeBelow()))))
+                        .formatted(PolicyVerdict.rate(policy.mergeBelow()))))
                 : verdicts;
     }
 
+    void noteStarted(Split split) {
+        started.add(split);
+    }
+
+    private void followCuts(Table table) {
+        if (!hasInherited) {
+            hasInherited = true;
+            table.splits().stream().filter(Split::isPolicys).forEach(split -> ownCuts.addAll(cutsOf(split)));
+        }
+        for (Split split = started.poll(); split != null; split = started.poll()) {
+            ownCuts.addAll(cutsOf(split));
+            noteRegret(split, table);
+        }
+        List<Long> coming = table.openSplits().stream().flatMap(split -> cutsOf(split).stream()).toList();
+        ownCuts.removeIf(cut -> table.partitionOf(cut).range().first() != cut && !coming.contains(cut));
+    }
+
+    private static List<Long> cutsOf(Split split) {
+        return split.children().stream().skip(1).map(child -> child.range().first()).toList();
+    }
+
+    private static List<Long> allCuts(Table table) {
+        return table.partitions().stream().skip(1).map(partition -> partition.range().first()).toList();
+    }
+
+    /** Without an operator's limit, two pieces are cold if together they have no more than the mean node, and their owners are at ease. */
+    private boolean isCold(Partition lower, Partition upper, Table table) {
+        if (table.policy().hasLimits()) {
+            return heatOf(lower, upper) < table.policy().mergeBelow();
+        }
+        return heatOf(lower, upper) < Math.max(leastLoad, loads.totalRate() / table.members().size())
+                && Stream.of(lower, upper).allMatch(each -> slowNodes.strainOf(each.owner()).busyPercent() <= MOST_BUSY_PERCENT);
+    }
+
     /** Heat that comes and goes would be split and merged for ever, so each regretted merge doubles the next wait. */
-    void noteStarted(Split split, Table table) {
+    private void noteRegret(Split split, Table table) {
         int range = seededRange(split.children().get(0).range().first(), table);
         Past past = pasts.get(range);
         if (split.kind() == Split.Kind.MERGE) {
             pasts.put(range, new Past(time.now(), past == null ? 0 : past.regrets()));
-        } else if (past != null && past.mergedAt() >= 0) {
+        } else if (split.kind() == Split.Kind.SPLIT && past != null && past.mergedAt() >= 0) {
             boolean regretted = time.since(past.mergedAt())
                     < REGRET_IN_COOLDOWNS * table.policy().cooldownMs();
             pasts.put(range, new Past(-1, regretted ? Math.min(MAX_DOUBLINGS, past.regrets() + 1) : 0));

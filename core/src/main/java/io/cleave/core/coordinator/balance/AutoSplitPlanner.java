@@ -99,6 +99,9 @@ final class AutoSplitPlanner {
         if (open != null) {
             return PolicyVerdict.nothing("%s, and is part of %s already".formatted(heat, SplitEdits.name(open)));
         }
+        if (policy.isPinned(partition.range())) {
+            return PolicyVerdict.nothing(heat + ", but is pinned");
+        }
         if (!partition.isSettled() || !failureDetector.isHeard(partition.owner())) {
             return PolicyVerdict.nothing(heat + ", but isn't being served just now");
         }

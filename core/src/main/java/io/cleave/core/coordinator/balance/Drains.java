@@ -65,7 +65,11 @@ final class Drains {
                 .filter(member -> failureDetector.isRetiring(member) && failureDetector.isHeard(member.incarnation()));
     }
 
-    private static Stream<Partition> movable(Member member, TableIndex index) {
-        return index.ownedBy(member.incarnation()).stream().filter(index::isFree);
+    /** A pin holds a partition on a slow machine, but not on a node that is drained or stopped. */
+    private Stream<Partition> movable(Member member, TableIndex index) {
+        boolean mustGo = member.draining() || failureDetector.isLeaving(member.incarnation());
+        return index.ownedBy(member.incarnation()).stream()
+                .filter(partition -> index.isFree(partition)
+                        && (mustGo || !index.table().policy().isPinned(partition.range())));
     }
 }

@@ -9,216 +9,295 @@ import io.cleave.core.coordinator.state.PartitionLoads;
 import io.cleave.core.coordinator.state.SplitEdits;
 import io.cleave.core.coordinator.state.TableIndex;
 import io.cleave.core.coordinator.state.TermClock;
-import io.cleave.core.metrics.ClusterWaits;
-import io.cleave.core.metrics.ClusterWaits.Cause;
-import io.cleave.core.metrics.Slowness;
-import io.cleave.core.metrics.Stages;
 import io.cleave.core.protocol.Control.PartitionLoad;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Partition;
+import io.cleave.core.table.Phase;
 import io.cleave.core.table.Policy;
 import io.cleave.core.table.Split;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
+import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes load off an owner whose appends wait, on the evidence of those waits and with no limit that an operator must set. A full
- * owner's busiest partition is spread. A slow owner's is moved whole, unless it has just been moved and may be the cause.
- *
- * <p>It is off by default. Each move is still dear to its source and to stock clients, and nothing gives load back or merges what has
- * cooled. Turn it on once those are done. See journal/shedding-load.md.
+ * Chooses the remedy for each of the {@link Troubles}. What a slow machine has is moved whole, since every further piece is one more
+ * that can meet a slow machine. What is too much for one node is divided, and so is what has just been moved in vain. See
+ * journal/shedding-load.md.
  */
 final class LoadShedder {
-    private static final long LOOK_EVERY_MS = 100;
+    /** After a change, for so long its nodes' measures are still those of the time before, or of the change itself. */
+    private static final long SETTLE_MS = 1000;
 
-    /** A node's measures have already left out single hiccups. */
-    private static final long PROOF_MS = 200;
+    /** A fifth of the machines may be slow at any time, so only a partition with this share of all load is worth moves for that. */
+    private static final double LEAST_SHARE = 0.01;
 
-    /** After a change, for so long a node's queue is still that of the time before. */
-    private static final long SETTLE_MS = 1500;
+    /** One with less than this share can't use the second half of the budget. */
+    private static final double GREAT_SHARE = 0.04;
 
-    /** A healthy log's appends wait for about one write, or for a linger. */
-    private static final long FULL_BEYOND_TWO_WRITES_MICROS = 15_000;
+    /** If the busiest partition has less than this share of a full node's load, several must go. */
+    private static final double ONE_OF_MANY = 0.25;
 
-    /** If the median node's appends queue for this long, no node has room. */
-    private static final long CLUSTER_FULL_MICROS = 100_000;
-
-    /** A fifth of the machines may be slow at any time, so only a node with this many times the mean load is worth moves for that. */
-    private static final int TIMES_THE_MEAN = 3;
-
-    private static final double LEAST_LOAD = 1000;
+    /** Trouble this soon after a move may have come with the partition. The time doubles with each further move in a row. */
     private static final long CHASE_MS = 5000;
-    private static final int MOST_WAYS = 4;
+
+    private static final int MAX_DOUBLINGS = 7;
 
     /** With more of a partition's load than this in one topic, no cut is worth making. */
     private static final double ONE_TOPIC = 0.8;
 
-    private static final int CHANGES_IN_A_ROW = 8;
-    private static final long MS_PER_CHANGE = 2000;
+    /** A backlog that has lasted so long won't be worked off without the split that an operator has paced. */
+    private static final long PACE_KEPT_MS = 5000;
 
+    /** A node with fewer topics is replayed in moments, so its partition can be passed to one that hasn't followed it. */
+    private static final int FEW_TOPICS = 20_000;
+
+    private static final int CHANGES_IN_A_ROW = 12;
+    private static final long MS_PER_CHANGE = 2000;
     private static final Split.Terms TERMS = new Split.Terms(0, false, Split.Terms.NO_NEIGHBOUR, Policy.NAME, "");
 
-    /** @param request null if nothing can be done */
-    record Relief(String why, @Nullable OperatorRequest request) {}
+    /**
+     * With neither a request nor a pass, nothing is done.
+     *
+     * @param pass of the parent of an open split, which can't be in a second one. It changes owner as in a failover
+     * @param lacksRoom whether writers wait, and no node could take their load
+     */
+    record Relief(String why, @Nullable OperatorRequest request, @Nullable Move pass, boolean lacksRoom) {
+        static Relief none(String why) {
+            return new Relief(why, null, null, false);
+        }
+    }
 
-    private record Trouble(String words, boolean isFull) {}
+    private record Chase(long at, int moves) {
+        long lastsMs() {
+            return CHASE_MS << Math.min(MAX_DOUBLINGS, moves - 1);
+        }
+    }
 
+    private final int leastLoad;
     private final TermClock time;
     private final FailureDetector failureDetector;
     private final PartitionLoads loads;
-    private final Map<Integer, Long> troubledSince = new HashMap<>();
-    private final Map<Integer, Long> changedAt = new HashMap<>();
-    private final Map<HashRange, Long> movedAt = new HashMap<>();
+    private final OverloadedNodes overloaded;
+    private final Troubles troubles;
+    private final Map<Incarnation, Long> changedAt = new HashMap<>();
+    private final Map<HashRange, Chase> chases = new HashMap<>();
     private double changesLeft = CHANGES_IN_A_ROW;
     private long lookedAt;
 
-    LoadShedder(TermClock time, FailureDetector failureDetector, PartitionLoads loads) {
+    LoadShedder(
+            int leastLoad, TermClock time, FailureDetector failureDetector, PartitionLoads loads, OverloadedNodes overloaded) {
+        this.leastLoad = leastLoad;
         this.time = time;
         this.failureDetector = failureDetector;
         this.loads = loads;
+        this.overloaded = overloaded;
+        troubles = new Troubles(leastLoad, time, failureDetector.slowNodes, loads);
     }
 
-    boolean isDue() {
-        return time.since(lookedAt) >= LOOK_EVERY_MS;
-    }
-
-    /** One for each troubled owner that matters, the busiest first. Its requests must be made. */
-    List<Relief> look(TableIndex index) {
+    /**
+     * One for each troubled owner that matters, the busiest first. What they ask for must be done.
+     *
+     * @param isResting whether a partition is to be left alone for now
+     */
+    List<Relief> look(TableIndex index, Predicate<Partition> isResting) {
         changesLeft = Math.min(CHANGES_IN_A_ROW, changesLeft + (double) time.since(lookedAt) / MS_PER_CHANGE);
         lookedAt = time.now();
-        for (Split split : index.openSplits()) {
-            if (split.terms().topicsPerSecond() == 0 && !split.terms().held()) {
-                changedAt.put(split.source().node(), time.now());
-            }
-        }
-        changedAt.values().removeIf(at -> time.since(at) >= SETTLE_MS);
-        movedAt.values().removeIf(at -> time.since(at) >= CHASE_MS);
-        ClusterWaits waits = failureDetector.slowNodes.waits();
-        if (waits.usual().queueMicros() >= CLUSTER_FULL_MICROS) {
-            troubledSince.clear();
-            return List.of(new Relief("most nodes' appends queue, so no move would help; add nodes", null));
-        }
-        Map<Integer, Trouble> troubles = troublesIn(waits);
-        troubledSince.keySet().retainAll(troubles.keySet());
-        troubles.keySet().forEach(node -> troubledSince.putIfAbsent(node, time.now()));
-        double mean = loads.totalRate() / Math.max(1, waits.nodes().size());
-        Map<Member, Double> owners = new HashMap<>();
-        troubles.forEach((node, trouble) -> {
-            Member member = Objects.requireNonNull(index.table().member(node));
-            double load = index.ownedBy(member.incarnation()).stream()
-                    .mapToDouble(loads::totalOf)
-                    .sum();
-            if (load >= LEAST_LOAD
-                    && (trouble.isFull() || load >= TIMES_THE_MEAN * mean)
-                    && time.since(troubledSince.getOrDefault(node, time.now())) >= PROOF_MS) {
-                owners.put(member, load);
-            }
-        });
+        noteChanges(index);
+        List<Trouble> found = troubles.look(index).stream()
+                .filter(trouble -> !changedAt.containsKey(trouble.owner().incarnation()))
+                .toList();
         List<Relief> reliefs = new ArrayList<>();
-        owners.entrySet().stream()
-                .sorted(Map.Entry.<Member, Double>comparingByValue()
-                        .reversed()
-                        .thenComparing(owner -> owner.getKey().id()))
-                .forEach(owner -> reliefs.add(relieve(owner.getKey(), troubles, index)));
+        Look look = null;
+        for (Trouble trouble : found) {
+            Partition busiest = busiestOf(trouble.owner(), index);
+            if (trouble.ways() > 1 || trouble.isBehind() || isWorthAMove(busiest, LEAST_SHARE)) {
+                look = look == null ? new Look(index, isResting) : look;
+                reliefs.add(look.relieve(trouble, busiest));
+            }
+        }
         return reliefs;
     }
 
-    /** A slow disk holds up others' logs, which leave it. A silent node is the failure detector's. */
-    private Map<Integer, Trouble> troublesIn(ClusterWaits waits) {
-        Map<Integer, Trouble> troubles = new TreeMap<>();
-        for (ClusterWaits.Culprit culprit : waits.culprits()) {
-            if (culprit.cause() == Cause.CPU || culprit.cause() == Cause.NETWORK) {
-                culprit.nodes()
-                        .forEach(node ->
-                                troubles.put(node, new Trouble(culprit.cause().words(), false)));
+    private void noteChanges(TableIndex index) {
+        for (Split split : index.openSplits()) {
+            if (split.kind() != Split.Kind.REBALANCE && !isLingering(split)) {
+                changedAt.put(split.source(), time.now());
+                split.moving().forEach(child -> changedAt.put(child.destination(), time.now()));
+                chases.computeIfPresent(split.children().get(0).range(), (range, was) -> new Chase(time.now(), was.moves()));
             }
         }
-        for (ClusterWaits.OfNode node : waits.nodes()) {
-            Stages stages = node.stages();
-            if (stages.queueMicros() > 2 * stages.logWriteMicros() + FULL_BEYOND_TWO_WRITES_MICROS
-                    && Slowness.isSlow(stages.queueMicros(), waits.usual().queueMicros())
-                    && !changedAt.containsKey(node.id())) {
-                troubles.put(
-                        node.id(), new Trouble("its appends queue for " + stages.queueMicros() / 1000 + " ms", true));
+        changedAt.values().removeIf(at -> time.since(at) >= SETTLE_MS);
+        chases.values().removeIf(chase -> time.since(chase.at()) >= 2 * chase.lastsMs());
+    }
+
+    /** Whether an operator keeps it from its cutover. */
+    private static boolean isLingering(Split split) {
+        return split.phase() == Phase.INTENT && (split.terms().held() || split.terms().topicsPerSecond() > 0);
+    }
+
+    private Partition busiestOf(Member owner, TableIndex index) {
+        Policy policy = index.table().policy();
+        return index.ownedBy(owner.incarnation()).stream()
+                .max(Comparator.comparing((Partition each) -> !policy.isPinned(each.range()) && loadOf(each) >= leastLoad)
+                        .thenComparingDouble(this::loadOf))
+                .orElseThrow();
+    }
+
+    /** An owner that has stalled reports little. */
+    private double loadOf(Partition partition) {
+        return Math.max(loads.totalOf(partition), Math.min(2 * loads.totalOf(partition), loads.steady().of(partition)));
+    }
+
+    private boolean isWorthAMove(Partition partition, double share) {
+        return loadOf(partition) >= Math.max(leastLoad, share * loads.totalRate());
+    }
+
+    /** One look's remedies, each of which counts what those before it have given away. */
+    private final class Look {
+        private final TableIndex index;
+        private final Predicate<Partition> isResting;
+        private final Placement placement;
+
+        /** The lightest first. */
+        private final List<Member> takers;
+
+        Look(TableIndex index, Predicate<Partition> isResting) {
+            this.index = index;
+            this.isResting = isResting;
+            placement = new Placement(index, failureDetector, loads);
+            takers = new ArrayList<>(placement.lightestFirst());
+            takers.removeIf(node -> troubles.isSuspect(node) || placement.isSlow(node) || failureDetector.isRetiring(node));
+        }
+
+        Relief relieve(Trouble trouble, Partition busiest) {
+            String facts = "node %d has partition %d with %s, and %s"
+                    .formatted(trouble.owner().id(), busiest.id(), PolicyVerdict.rate(loadOf(busiest)), trouble.words());
+            if (loadOf(busiest) < leastLoad || (trouble.ways() > 1 && loadOf(busiest) < ONE_OF_MANY * trouble.load())) {
+                return evenOut(trouble);
             }
-        }
-        return troubles;
-    }
-
-    private Relief relieve(Member owner, Map<Integer, Trouble> troubles, TableIndex index) {
-        Trouble trouble = Objects.requireNonNull(troubles.get(owner.id()));
-        Partition busiest =
-                Collections.max(index.ownedBy(owner.incarnation()), Comparator.comparingDouble(loads::totalOf));
-        PartitionLoad load = loads.of(busiest);
-        String facts = "node %d has partition %d with %s, and %s"
-                .formatted(
-                        owner.id(), busiest.id(), PolicyVerdict.rate(load.load().total()), trouble.words());
-        Split open = index.busyWith(busiest.id());
-        if (open != null) {
-            return open.terms().topicsPerSecond() == 0 || open.terms().held()
-                    ? new Relief("%s, but that is part of %s".formatted(facts, SplitEdits.name(open)), null)
-                    : ask(
-                            facts,
-                            "the pace of " + SplitEdits.name(open) + " is lifted",
-                            new OperatorRequest.SetPace(open.id(), 0, Policy.NAME));
-        }
-        if (!busiest.isSettled() || !failureDetector.isHeard(owner.incarnation())) {
-            return new Relief(facts + ", but that isn't being served just now", null);
-        }
-        boolean divides = trouble.isFull() || movedAt.containsKey(busiest.range());
-        if (divides
-                && (load.topics() <= 1
-                        || load.busiest().total() > ONE_TOPIC * load.load().total())) {
-            return new Relief(
-                    "%s, but no cut can divide topic %s"
-                            .formatted(facts, load.busiest().name()),
-                    null);
-        }
-        long takers = takersFrom(owner, load.load().total() / (divides ? MOST_WAYS : 1), troubles, index);
-        if (takers == 0) {
-            return new Relief(facts + ", but no quick node has room; add one", null);
-        }
-        int ways = (int) Math.min(MOST_WAYS, takers + 1);
-        Relief relief = divides
-                ? ask(
-                        facts,
-                        "that is split %d ways".formatted(ways),
-                        new OperatorRequest.Divide(busiest.id(), new Cut.ByLoad(ways), List.of(), TERMS, false))
-                : ask(facts, "that is moved", new OperatorRequest.Move(busiest.id(), List.of(), TERMS, false));
-        if (relief.request() != null) {
-            changedAt.put(owner.id(), time.now());
-            troubledSince.remove(owner.id());
-            if (!divides) {
-                movedAt.put(busiest.range(), time.now());
+            Split open = index.busyWith(busiest.id());
+            if (index.table().policy().isPinned(busiest.range())) {
+                return Relief.none(facts + ", but that is pinned");
             }
+            if (!busiest.isSettled() || !failureDetector.isHeard(busiest.owner())) {
+                return Relief.none(facts + ", but that is changing owner or isn't being served");
+            }
+            if (isResting.test(busiest)) {
+                return Relief.none(facts + ", but the last attempt hasn't gone through");
+            }
+            if (changesLeft < (isWorthAMove(busiest, GREAT_SHARE) ? 1 : CHANGES_IN_A_ROW / 2.0)) {
+                return Relief.none(facts + ", but so much has been moved lately that it must wait");
+            }
+            Chase chase = chases.get(busiest.range());
+            boolean isChased = chase != null && time.since(chase.at()) < chase.lastsMs();
+            // With as much again beside it, a partition is a fair share to give away.
+            boolean movesWhole = (trouble.ways() == 1 || 2 * loadOf(busiest) <= trouble.load()) && !isChased;
+            if (open != null && open.kind() != Split.Kind.REBALANCE) {
+                return relieveInSplit(trouble, busiest, open, facts, movesWhole);
+            }
+            return movesWhole ? move(trouble, busiest, facts) : divide(trouble, busiest, facts);
         }
-        return relief;
-    }
 
-    /** How many untroubled nodes would then have less than a full owner has now, or not much more than a slow one. */
-    private long takersFrom(Member owner, double share, Map<Integer, Trouble> troubles, TableIndex index) {
-        Placement placement = new Placement(index, failureDetector, loads);
-        boolean isFull = Objects.requireNonNull(troubles.get(owner.id())).isFull();
-        double most = (isFull ? 1 : 1.5) * placement.weightOf(owner);
-        return placement.lightestFirst().stream()
-                .filter(node -> !troubles.containsKey(node.id()) && !placement.isSlow(node))
-                .filter(node -> placement.weightOf(node) + share < most)
-                .count();
-    }
-
-    private Relief ask(String facts, String remedy, OperatorRequest request) {
-        if (changesLeft < 1) {
-            return new Relief(facts + ", but so much has been moved lately that it must wait", null);
+        private Relief evenOut(Trouble trouble) {
+            String facts = "node %d has %s in many partitions, and %s"
+                    .formatted(trouble.owner().id(), PolicyVerdict.rate(trouble.load()), trouble.words());
+            if (takersOf(trouble, trouble.load() * ONE_OF_MANY, 0).isEmpty()) {
+                return noRoom(trouble, facts);
+            }
+            overloaded.relieveNow(trouble.owner().incarnation());
+            return Relief.none(facts + ", so they are evened out at once");
         }
-        changesLeft--;
-        return new Relief(facts + ", so " + remedy, request);
+
+        private Relief move(Trouble trouble, Partition partition, String facts) {
+            List<Member> able = takersOf(trouble, loadOf(partition), loads.heapBytesOf(partition));
+            if (able.isEmpty()) {
+                return trouble.isBehind() ? divide(trouble, partition, facts) : noRoom(trouble, facts);
+            }
+            takers.remove(able.get(0));
+            chase(partition);
+            return act(trouble, facts + ", so that is moved", new OperatorRequest.Move(partition.id(), List.of(), TERMS, false), null);
+        }
+
+        private Relief divide(Trouble trouble, Partition partition, String facts) {
+            PartitionLoad load = loads.of(partition);
+            if (load.topics() <= 1 || load.busiest().total() > ONE_TOPIC * load.load().total()) {
+                overloaded.relieveNow(trouble.owner().incarnation());
+                return Relief.none("%s, but no cut can divide topic %s".formatted(facts, load.busiest().name()));
+            }
+            for (int ways = Math.max(2, trouble.ways()); ways > 1; ways--) {
+                List<Member> able = takersOf(trouble, loadOf(partition) / ways, loads.heapBytesOf(partition) / ways);
+                if (able.size() >= ways - 1) {
+                    takers.removeAll(able.subList(0, ways - 1));
+                    return act(
+                            trouble,
+                            "%s, so that is split %d ways".formatted(facts, ways),
+                            new OperatorRequest.Divide(partition.id(), new Cut.ByLoad(ways), List.of(), TERMS, false),
+                            null);
+                }
+            }
+            return noRoom(trouble, facts);
+        }
+
+        private Relief relieveInSplit(Trouble trouble, Partition parent, Split open, String facts, boolean movesWhole) {
+            String name = SplitEdits.name(open);
+            if (!isLingering(open) || open.kind() == Split.Kind.MERGE || open.parent() != parent.id()) {
+                return Relief.none("%s, but that is part of %s".formatted(facts, name));
+            }
+            Optional<Member> taker = movesWhole ? takerOfParent(trouble, parent, open) : Optional.empty();
+            if (taker.isPresent()) {
+                takers.remove(taker.get());
+                changedAt.put(taker.get().incarnation(), time.now());
+                chase(parent);
+                String remedy = "%s, so that passes to node %d, where %s goes on".formatted(facts, taker.get().id(), name);
+                return act(trouble, remedy, null, new Move(parent, taker.get()));
+            }
+            if (!open.terms().held() && trouble.isBehind() && trouble.forMs() >= PACE_KEPT_MS) {
+                String remedy = "%s, so the pace of %s is lifted".formatted(facts, name);
+                return act(trouble, remedy, new OperatorRequest.SetPace(open.id(), 0, Policy.NAME), null);
+            }
+            return Relief.none("%s, but that waits for %s, which is %s".formatted(facts, name, open.terms().held() ? "held" : "paced"));
+        }
+
+        /** Its writers wait until the new owner has read the log, so that must have followed it, unless it is short. */
+        private Optional<Member> takerOfParent(Trouble trouble, Partition parent, Split open) {
+            long topics = index.ownedBy(parent.owner()).stream()
+                    .mapToLong(each -> loads.of(each).topics())
+                    .sum();
+            Predicate<Member> follows = node -> failureDetector.followedBy(node.incarnation()).equals(parent.owner());
+            return takersOf(trouble, loadOf(parent), loads.heapBytesOf(parent)).stream()
+                    .filter(node -> open.moving().stream().noneMatch(child -> child.destination().node() == node.id()))
+                    .filter(node -> topics < FEW_TOPICS || follows.test(node))
+                    .min(Comparator.comparing(node -> !follows.test(node)));
+        }
+
+        /** Those that would then have less than a full owner has now, or not much more than a slow one. */
+        private List<Member> takersOf(Trouble trouble, double load, long heapBytes) {
+            double most = (trouble.ways() > 1 ? 0.9 : 1.5) * Math.max(trouble.load(), placement.weightOf(trouble.owner()));
+            return takers.stream()
+                    .filter(node -> placement.weightOf(node) + load < most && placement.hasRoom(node, heapBytes))
+                    .toList();
+        }
+
+        private Relief noRoom(Trouble trouble, String facts) {
+            return new Relief(facts + ", but no quick node has room; add nodes", null, null, trouble.isBehind());
+        }
+
+        private void chase(Partition partition) {
+            chases.merge(partition.range(), new Chase(time.now(), 1), (was, next) -> new Chase(next.at(), was.moves() + 1));
+        }
+
+        private Relief act(Trouble trouble, String why, @Nullable OperatorRequest request, @Nullable Move pass) {
+            changesLeft--;
+            changedAt.put(trouble.owner().incarnation(), time.now());
+            troubles.forget(trouble.owner().incarnation());
+            return new Relief(why, request, pass, false);
+        }
     }
 }

@@ -64,7 +64,7 @@ final class MovePlanner {
             for (Child child : split.moving()) {
                 if (split.phase().isOpen()) {
                     busy.addAll(List.of(split.source(), child.destination()));
-                } else if (split.kind() == Split.Kind.MOVE && split.phase() == Phase.DONE) {
+                } else if (split.kind() == Split.Kind.MOVE && split.phase() == Phase.DONE && !split.isPolicys()) {
                     placedByHand.put(child.partition(), child.destination());
                 }
             }
@@ -144,6 +144,7 @@ final class MovePlanner {
         return index.ownedBy(from.incarnation()).stream()
                 .filter(partition -> index.isFree(partition)
                         && mayMove.test(partition)
+                        && !index.table().policy().isPinned(partition.range())
                         && !partition.owner().equals(placedByHand.get(partition.id()))
                         && placement.hasRoom(to, loads.heapBytesOf(partition)))
                 .map(partition -> new Move(partition, to));

@@ -1,5 +1,14 @@
 package io.cleave.core.coordinator.balance;
 
+import io.cleave.core.coordinator.state.CommitDraft;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Partition;
+import io.cleave.core.table.Split;
+import io.cleave.core.table.Phase;
+import java.util.Objects;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.Queue;
 import io.cleave.core.Clock;
 import io.cleave.core.coordinator.admin.PendingRequests;
 import io.cleave.core.coordinator.membership.FailureDetector;
@@ -25,14 +34,17 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries out the table's {@link Policy}. It asks for splits and merges just as an operator does, so they are planned,
+ * Carries out the table's {@link Policy}. It asks for splits, moves and merges just as an operator does, so they are planned,
  * checked and refused in the same way, and it keeps the reason for all that it does and doesn't do.
  */
 public final class PolicyRunner {
     private static final long LOOK_EVERY_MS = 250;
+    private static final long SHED_EVERY_MS = 50;
+    private static final long FULL_FOR_MS = 5000;
     private static final int REASONS_OF_EACH_KIND = 6;
     private static final int DEEDS_KEPT = 50;
 
+    private final CoordinatorSettings settings;
     private final Clock clock;
     private final TermClock time;
     private final FailureDetector failureDetector;
@@ -40,7 +52,11 @@ public final class PolicyRunner {
     private final AutoSplitPlanner hot;
     private final HotNodePlanner hotNodes;
     private final AutoMergePlanner cold;
-    private final @Nullable LoadShedder shedder;
+    private final LoadShedder shedder;
+    private final Queue<LoadShedder.Relief> passes = new ArrayDeque<>();
+
+    /** The partitions about which the shedder has had no answer yet. */
+    private final Set<Long> awaited = new HashSet<>();
 
     /** When it last asked about each partition. One that still exists afterwards was refused or aborted. */
     private final Map<Long, Long> askedAt = new HashMap<>();
@@ -49,7 +65,8 @@ public final class PolicyRunner {
     private List<String> reasons = List.of();
     private List<String> shedding = List.of();
     private int unanswered;
-    private int unansweredReliefs;
+    private long shedAt;
+    private long hadRoomAt;
     private long lookedAt;
 
     public PolicyRunner(
@@ -60,44 +77,83 @@ public final class PolicyRunner {
             PartitionLoads loads,
             PendingRequests requests,
             Rebalancer rebalancer) {
+        this.settings = settings;
         this.clock = clock;
         this.time = time;
         this.failureDetector = failureDetector;
         this.requests = requests;
         hot = new AutoSplitPlanner(failureDetector, loads);
         hotNodes = new HotNodePlanner(loads, rebalancer.overloaded);
-        shedder = settings.shedsLoad() ? new LoadShedder(time, failureDetector, loads) : null;
-        cold = new AutoMergePlanner(time, loads);
+        shedder = new LoadShedder(settings.relieveAbove(), time, failureDetector, loads, rebalancer.overloaded);
+        cold = new AutoMergePlanner(settings.relieveAbove(), time, failureDetector.slowNodes, loads);
     }
 
     public void tick(TableIndex index) {
-        if (shedder != null && shedder.isDue() && unansweredReliefs == 0) {
-            shed(failureDetector.inGrace() || !index.table().evicted().isEmpty() ? List.of() : shedder.look(index));
+        Table table = index.table();
+        if (time.since(shedAt) >= SHED_EVERY_MS) {
+            shedAt = time.now();
+            shed(settings.relievesIn(table) ? shedder.look(index, partition -> isResting(partition, table)) : List.of());
         }
         long passedMs = time.since(lookedAt);
         if (passedMs < LOOK_EVERY_MS) {
             return;
         }
         lookedAt = time.now();
-        Table table = index.table();
-        if (!table.policy().isOn()) {
-            reasons = List.of();
+        reasons = new ArrayList<>();
+        boolean hasLimits = table.policy().hasLimits();
+        if (!hasLimits && !settings.relievesIn(table)) {
+            if (table.policy().relieves()) {
+                reasons.add(settings.relieveAbove() == 0
+                        ? "no owner is relieved, because relief.above is 0 on the lease holder"
+                        : "no owner is relieved before format level 8; run 'cleave format raise'");
+            }
         } else if (failureDetector.inGrace() || !table.evicted().isEmpty()) {
-            reasons = List.of("doing nothing while nodes are failing or coming back");
+            reasons.add("only relieving owners while nodes are failing or coming back");
         } else {
             askedAt.replaceAll((id, at) -> index.busyWith(id) == null ? at : time.now());
             askedAt.values().removeIf(at -> time.since(at) >= table.policy().cooldownMs());
-            reasons = new ArrayList<>(act(hot.look(index, passedMs), index));
-            reasons.addAll(act(hotNodes.look(index), index));
+            if (hasLimits) {
+                reasons.addAll(act(hot.look(index, passedMs), index));
+                reasons.addAll(act(hotNodes.look(index), index));
+            } else if (shedding.isEmpty()) {
+                reasons.add("nothing to relieve: no busy owner is slow, behind or nearly full");
+            }
             reasons.addAll(act(cold.look(index, passedMs), index));
         }
     }
 
-    public Overview.Reasoning reasoning(Policy policy) {
-        return new Overview.Reasoning(
-                Stream.concat(shedding.stream(), policy.isOn() ? reasons.stream() : Stream.empty())
-                        .toList(),
-                List.copyOf(deeds));
+    /** Hands the parent of an open split to another node, as a failover would. Its old owner lives, and is asked to seal. */
+    public void passOn(CommitDraft draft, TableIndex index) {
+        while (draft.isEmpty() && !passes.isEmpty()) {
+            LoadShedder.Relief relief = passes.remove();
+            Move pass = Objects.requireNonNull(relief.pass());
+            Partition parent = pass.partition();
+            Incarnation taker = pass.to().incarnation();
+            Split open = index.busyWith(parent.id());
+            if (parent.equals(index.partition(parent.id()))
+                    && open != null
+                    && open.phase() == Phase.INTENT
+                    && open.parent() == parent.id()
+                    && failureDetector.isHeard(parent.owner())
+                    && failureDetector.isFit(taker)) {
+                draft.pass(parent, taker);
+                draft.put(SplitEdits.withSource(open, taker));
+                draft.onBehalfOf(Policy.NAME);
+                draft.because(relief.why());
+                draft.onLanding(() -> remember(relief.why()));
+            }
+        }
+    }
+
+    public Overview.Reasoning reasoning() {
+        return new Overview.Reasoning(Stream.concat(shedding.stream(), reasons.stream()).toList(), List.copyOf(deeds));
+    }
+
+    /** What no move can mend, in plain words, once it has lasted. */
+    public List<String> waitingFor() {
+        return time.since(hadRoomAt) < FULL_FOR_MS
+                ? List.of()
+                : List.of("appends queue, and every other node is full or slow, so no move would help; add nodes");
     }
 
     private void shed(List<LoadShedder.Relief> reliefs) {
@@ -105,16 +161,36 @@ public final class PolicyRunner {
                 .limit(REASONS_OF_EACH_KIND)
                 .map(LoadShedder.Relief::why)
                 .toList();
+        if (reliefs.stream().noneMatch(LoadShedder.Relief::lacksRoom)) {
+            hadRoomAt = time.now();
+        }
+        passes.clear();
         for (LoadShedder.Relief relief : reliefs) {
             OperatorRequest request = relief.request();
-            if (request != null) {
-                unansweredReliefs++;
-                requests.add(request, Basis.PRESENT, answer -> {
-                    unansweredReliefs--;
+            if (relief.pass() != null) {
+                passes.add(relief);
+            } else if (request != null) {
+                long partition = request instanceof OperatorRequest.Start start ? start.partition() : -1;
+                awaited.add(partition);
+                requests.add(request, Basis.PRESENT, relief.why(), answer -> {
+                    awaited.remove(partition);
+                    if (answer instanceof OperatorAnswer.OfSplit granted && granted.split().isPolicys()) {
+                        cold.noteStarted(granted.split());
+                    }
                     remember(relief.why(), answer);
                 });
             }
         }
+    }
+
+    /** An operator who has aborted one of the policy's changes doesn't want it again at once. */
+    private boolean isResting(Partition partition, Table table) {
+        return awaited.contains(partition.id())
+                || table.splits().stream()
+                        .anyMatch(split -> split.parent() == partition.id()
+                                && split.isPolicys()
+                                && split.phase() == Phase.ABORTED
+                                && clock.wallMillis() - split.timeline().endedAtMs() < table.policy().cooldownMs());
     }
 
     private List<String> act(List<PolicyVerdict> verdicts, TableIndex index) {
@@ -143,21 +219,21 @@ public final class PolicyRunner {
                     .formatted(verdict.why(), (policy.cooldownMs() - time.since(lastAsked)) / 1000);
         }
         long open = index.openSplits().stream()
-                .filter(split -> split.terms().requestedBy().equals(Policy.NAME))
+                .filter(Split::isPolicys)
                 .count();
         if (open + unanswered >= policy.atOnce()) {
             return "%s next: at most %d changes are open at once".formatted(verdict.why(), policy.atOnce());
         }
         unanswered++;
         askedAt.put(request.partition(), time.now());
-        requests.add(request, Basis.PRESENT, answer -> answered(verdict, request, answer, index.table()));
+        requests.add(request, Basis.PRESENT, verdict.why(), answer -> answered(verdict, request, answer));
         return verdict.why();
     }
 
-    private void answered(PolicyVerdict verdict, OperatorRequest.Start request, OperatorAnswer answer, Table table) {
+    private void answered(PolicyVerdict verdict, OperatorRequest.Start request, OperatorAnswer answer) {
         unanswered--;
         if (answer instanceof OperatorAnswer.OfSplit granted) {
-            cold.noteStarted(granted.split(), table);
+            cold.noteStarted(granted.split());
         } else if (answer instanceof OperatorAnswer.Refused refused
                 && refused.reason() == OperatorAnswer.Reason.UNAVAILABLE) {
             askedAt.remove(request.partition());

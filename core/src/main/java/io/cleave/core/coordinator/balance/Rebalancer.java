@@ -46,6 +46,9 @@ public final class Rebalancer {
 
     private static final double BUSY_SHARE = 0.8;
 
+    /** A node that was slow for more of the last minute is given nothing. */
+    private static final double MOST_SLOW_SHARE = 0.25;
+
     private static final int TOPICS_PER_SECOND = 20_000;
     private static final int MAX_DRAINS_AT_ONCE = 16;
     private static final int MAX_AT_ONCE = 32;
@@ -53,6 +56,7 @@ public final class Rebalancer {
             new Split.Terms(TOPICS_PER_SECOND, false, Split.Terms.NO_NEIGHBOUR, Split.REBALANCER, "");
 
     final OverloadedNodes overloaded;
+    private final CoordinatorSettings settings;
     private final Drains drains;
     private final long fillAfterMs;
     private final TermClock time;
@@ -77,6 +81,7 @@ public final class Rebalancer {
     public Rebalancer(
             CoordinatorSettings settings, TermClock time, FailureDetector failureDetector, PartitionLoads loads) {
         this.fillAfterMs = FILL_AFTER_TIMEOUTS * settings.nodeTimeout().toMillis();
+        this.settings = settings;
         this.time = time;
         this.failureDetector = failureDetector;
         this.loads = loads;
@@ -200,7 +205,7 @@ public final class Rebalancer {
 
     /** The retiring nodes that can't be emptied for lack of memory, and the slow machines, in plain words. */
     public List<String> waitingFor(TableIndex index) {
-        return Stream.concat(drains.waitingFor(index).stream(), failureDetector.slowMachines.describe().stream())
+        return Stream.concat(drains.waitingFor(index).stream(), failureDetector.emptiedMachines.describe().stream())
                 .toList();
     }
 
@@ -259,11 +264,17 @@ public final class Rebalancer {
     private boolean wantsFilling(Member node, TableIndex index) {
         return filling.contains(node.incarnation())
                 && !full.containsKey(node.incarnation())
+                && !isUnsteady(node.id(), index.table())
                 && MovePlanner.count(node, index) < share;
     }
 
     private boolean mayTake(Incarnation node, Table table) {
-        return failureDetector.writableForMs(node) >= fillAfterMs && !wasEmptiedOnPurpose(node, table);
+        return failureDetector.writableForMs(node) >= fillAfterMs && !wasEmptiedOnPurpose(node, table) && !isUnsteady(node.node(), table);
+    }
+
+    private boolean isUnsteady(int node, Table table) {
+        return settings.relievesIn(table)
+                && (failureDetector.slowNodes.isSlow(node) || failureDetector.slowNodes.slowShareOf(node) > MOST_SLOW_SHARE);
     }
 
     private void open(List<Move> moves, String why, CommitDraft draft, Table table) {
@@ -296,6 +307,7 @@ public final class Rebalancer {
     private static boolean wasEmptiedOnPurpose(Incarnation incarnation, Table table) {
         return table.splits().stream()
                 .anyMatch(split -> split.kind() == Split.Kind.MOVE
+                        && !split.isPolicys()
                         && split.source().equals(incarnation)
                         && split.phase() != Phase.ABORTED
                         && !table.pastOrders().anyAfter(split, PastOrders.drainOf(incarnation.node())));

@@ -48,7 +48,7 @@ public final class FailureDetector {
     /** A node repeats its symptoms every second, and the one message that says they have gone may be lost. */
     private static final long SYMPTOMS_LAST_MS = 3000;
 
-    public final SlowMachines slowMachines;
+    public final EmptiedMachines emptiedMachines;
     public final SlowNodes slowNodes;
     final GracePeriod grace;
 
@@ -80,8 +80,8 @@ public final class FailureDetector {
         graceMs = settings.grace().toMillis();
         grace = new GracePeriod(time, graceMs);
         machineHealth = new MachineHealth(time, timeoutMs);
-        slowMachines = new SlowMachines(time, timeoutMs);
         slowNodes = new SlowNodes(time, timeoutMs);
+        emptiedMachines = new EmptiedMachines(settings, time, slowNodes);
         follow(table);
         // The nodes have yet to learn where to send their heartbeats.
         grace.lastAtLeast(2 * timeoutMs);
@@ -163,7 +163,6 @@ public final class FailureDetector {
         }
         if (watch.last != null) {
             surge.heardAfter(silence(watch));
-            slowMachines.heardAfter(heartbeat.from().node(), silence(watch));
         }
         if (watch.last != null && silence(watch) > timeoutMs / 2) {
             machineHealth.heardLate(watch.machine);
@@ -326,7 +325,7 @@ public final class FailureDetector {
         }
     }
 
-    boolean isLeaving(Incarnation incarnation) {
+    public boolean isLeaving(Incarnation incarnation) {
         Watch watch = watchOf(incarnation);
         return watch != null && watch.leaving;
     }
@@ -335,7 +334,7 @@ public final class FailureDetector {
     public boolean isRetiring(Member member) {
         return member.draining()
                 || isLeaving(member.incarnation())
-                || slowMachines.isToBeEmptied(member.info().machine());
+                || emptiedMachines.contains(member.info().machine());
     }
 
     public boolean anyFitBesides(Incarnation incarnation) {

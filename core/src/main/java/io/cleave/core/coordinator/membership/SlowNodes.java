@@ -1,5 +1,7 @@
 package io.cleave.core.coordinator.membership;
 
+import io.cleave.core.metrics.Strain;
+import java.util.Optional;
 import io.cleave.core.coordinator.state.TermClock;
 import io.cleave.core.metrics.ClusterWaits;
 import io.cleave.core.metrics.ClusterWaits.Cause;
@@ -69,6 +71,18 @@ public final class SlowNodes {
     /** About how much of the last minute {@link #isSlow} was true of it, from 0 to 1. */
     public double slowShareOf(int node) {
         return slowShares.getOrDefault(node, 0.0);
+    }
+
+    public Strain strainOf(Incarnation node) {
+        Heard last = heard.get(node);
+        return last == null ? Strain.UNKNOWN : last.timings().strain();
+    }
+
+    /** Why the node itself was slow when it was last judged, if it was. {@link #isSlow} goes on for a while after that. */
+    public Optional<Cause> presentCauseOf(Incarnation node) {
+        return Optional.ofNullable(spells.get(node))
+                .filter(spell -> spell.lastAt() == judgedAt)
+                .map(spell -> spell.reason().cause());
     }
 
     /** All of which {@link #isSlow} is true, in order. */

@@ -48,7 +48,11 @@ public sealed interface OperatorRequest {
 
     record Hold(long split, boolean held, String who) implements OperatorRequest {}
 
+    /** The table's pins stay as they are. */
     record SetPolicy(Policy policy, String who) implements OperatorRequest {}
+
+    /** A pin is on the partition's range, so it also holds for what an operator then divides that into. */
+    record Pin(long partition, boolean pinned, String who) implements OperatorRequest {}
 
     /**
      * Changes some parts of the retention. What is null stays as it is.

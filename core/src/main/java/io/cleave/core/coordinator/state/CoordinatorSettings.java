@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator.state;
 
+import io.cleave.core.table.Table;
 import java.time.Duration;
 
 /**
@@ -13,7 +14,7 @@ import java.time.Duration;
  * @param followAbove the appends a second from which another node follows a node's log; 0 is never
  * @param followTopics the topics from which a node's log has followers, however busy those are; 0 is never. It goes with {@code
  *     NodeSettings.continuesLogs}, and is off for the same reasons. See journal/serve-before-rewriting.md
- * @param shedsLoad whether a slow or full owner loses its load unasked. It is off, for the reasons that {@code LoadShedder} gives
+ * @param relieveAbove the load from which a partition is worth a move to relieve its owner; 0 is never
  */
 public record CoordinatorSettings(
         Duration nodeTimeout,
@@ -23,7 +24,9 @@ public record CoordinatorSettings(
         int hotAbove,
         int followAbove,
         int followTopics,
-        boolean shedsLoad) {
+        int relieveAbove) {
+    public static final int USUAL_RELIEVE_ABOVE = 1000;
+
     public CoordinatorSettings(
             Duration nodeTimeout,
             Duration grace,
@@ -31,7 +34,7 @@ public record CoordinatorSettings(
             int foundingNodes,
             int hotAbove,
             int followAbove) {
-        this(nodeTimeout, grace, splitDeadline, foundingNodes, hotAbove, followAbove, 0, false);
+        this(nodeTimeout, grace, splitDeadline, foundingNodes, hotAbove, followAbove, 0, USUAL_RELIEVE_ABOVE);
     }
 
     public CoordinatorSettings(
@@ -45,11 +48,16 @@ public record CoordinatorSettings(
 
     public CoordinatorSettings followingFrom(int topics) {
         return new CoordinatorSettings(
-                nodeTimeout, grace, splitDeadline, foundingNodes, hotAbove, followAbove, topics, shedsLoad);
+                nodeTimeout, grace, splitDeadline, foundingNodes, hotAbove, followAbove, topics, relieveAbove);
     }
 
-    public CoordinatorSettings sheddingLoad(boolean sheds) {
+    public CoordinatorSettings relievingAbove(int load) {
         return new CoordinatorSettings(
-                nodeTimeout, grace, splitDeadline, foundingNodes, hotAbove, followAbove, followTopics, sheds);
+                nodeTimeout, grace, splitDeadline, foundingNodes, hotAbove, followAbove, followTopics, load);
+    }
+
+    /** Whether slow and full owners lose load in this table. */
+    public boolean relievesIn(Table table) {
+        return relieveAbove > 0 && table.policy().relievesAt(table.formatLevel());
     }
 }

@@ -28,6 +28,11 @@ import org.jspecify.annotations.Nullable;
 public final class LoadReporter {
     private static final long REPORT_NANOS = Duration.ofMillis(950).toNanos();
     private static final long BRISK_REPORT_NANOS = Duration.ofMillis(150).toNanos();
+
+    /** A partition with this load that grows by this factor is reported at once, and its node reports briskly for a second. */
+    private static final double LEAST_SURGE = 5000;
+
+    private static final double SURGE_FACTOR = 1.25;
     private static final int HEAVIEST_NAMED = 5;
     private static final double HOT_TIMES_THE_MEAN = 1.5;
     private static final double HOT_SHARE = 0.75;
@@ -54,11 +59,13 @@ public final class LoadReporter {
     private final OwnerState state;
     private Tenants tenants = new Tenants(List.of());
     private long reportedAtNanos;
+    private long briskUntilNanos;
     private boolean wanted;
 
     public LoadReporter(OwnerState state, long nowNanos) {
         this.state = state;
         reportedAtNanos = nowNanos;
+        briskUntilNanos = nowNanos;
     }
 
     public void delivered(List<Delivery> deliveries) {
@@ -75,7 +82,12 @@ public final class LoadReporter {
     }
 
     public boolean isDue(long nowNanos) {
-        return wanted || nowNanos - reportedAtNanos >= (isNearSplitLimit(nowNanos) ? BRISK_REPORT_NANOS : REPORT_NANOS);
+        long passedNanos = nowNanos - reportedAtNanos;
+        if (passedNanos >= BRISK_REPORT_NANOS && isSurging(nowNanos)) {
+            briskUntilNanos = nowNanos + REPORT_NANOS;
+        }
+        boolean isBrisk = nowNanos - briskUntilNanos < 0 || isNearSplitLimit(nowNanos);
+        return wanted || passedNanos >= (isBrisk ? BRISK_REPORT_NANOS : REPORT_NANOS);
     }
 
     /** The few partitions that have most of the node's load, or none if that is spread more evenly. */
@@ -151,6 +163,12 @@ public final class LoadReporter {
             }
         }
         return NamedLoad.heaviest(found.stream(), HEAVIEST_NAMED);
+    }
+
+    private boolean isSurging(long nowNanos) {
+        return state.partitions().stream()
+                .anyMatch(local -> local.meter.soFar(nowNanos).total()
+                        > Math.max(LEAST_SURGE, SURGE_FACTOR * local.meter.lastReported().total()));
     }
 
     /** The policy must hear of a sharp rise while there is still time to split ahead of it. */

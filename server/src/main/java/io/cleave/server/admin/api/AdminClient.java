@@ -167,6 +167,10 @@ public final class AdminClient {
         return post("/v1/policy", order, PolicyView.class);
     }
 
+    public PolicyView pin(long partition, boolean pinned) {
+        return post("/v1/partitions/" + partition + (pinned ? "/pin" : "/unpin"), Map.of(), PolicyView.class);
+    }
+
     public FormatView format() {
         return get("/v1/format", FormatView.class);
     }

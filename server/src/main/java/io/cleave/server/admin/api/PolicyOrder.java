@@ -7,12 +7,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param splitAbove appends a second; 0 is never
  * @param mergeBelow appends a second of two neighbours together; 0 is never, and absent is a quarter of the other limit
+ * @param enabled whether slow and full owners are relieved; absent is true if there is a limit
  */
 public record PolicyOrder(
         int splitAbove,
         @Nullable Integer mergeBelow,
         @Nullable Long windowMs,
         @Nullable Long cooldownMs,
-        @Nullable Integer atOnce) {
-    public static final PolicyOrder OFF = new PolicyOrder(0, null, null, null, null);
+        @Nullable Integer atOnce,
+        @Nullable Boolean enabled) {
+    public static final PolicyOrder OFF = new PolicyOrder(0, null, null, null, null, null);
+
+    public static PolicyOrder withLimit(int splitAbove) {
+        return new PolicyOrder(splitAbove, null, null, null, null, null);
+    }
 }

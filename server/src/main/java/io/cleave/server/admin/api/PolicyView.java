@@ -6,6 +6,7 @@ import java.util.List;
 /**
  * The policy that splits and merges by itself, and its reasoning.
  *
+ * @param pinned the partitions that it leaves where they are
  * @param reasons what it made of the cluster when it last looked, which it does twice a second
  * @param deeds oldest first, what it has asked for under this lease holder
  */
@@ -16,5 +17,6 @@ public record PolicyView(
         long windowMs,
         long cooldownMs,
         int atOnce,
+        List<Long> pinned,
         List<String> reasons,
         List<Overview.Deed> deeds) {}

@@ -15,9 +15,11 @@ export function showPolicy(policy) {
     : 'never merges';
   show($('#policy'),
     policy.enabled
-      ? h('p', h('span.pill.good', 'on'),
-        ` Splits above a load of ${grouped(policy.split_above)} for ${policy.window_ms / 1000} s, and ${merging}.`)
+      ? h('p', h('span.pill.good', 'on'), policy.split_above
+        ? ` Splits above a load of ${grouped(policy.split_above)} for ${policy.window_ms / 1000} s, and ${merging}.`
+        : ' Takes load off slow and full nodes.')
       : h('p.quiet', 'Off: nothing is split or merged unless somebody asks.'),
+    policy.pinned.length ? h('p', `Pinned partitions: ${policy.pinned.join(', ')}`) : [],
     h('ul', policy.reasons.map(reason => h('li', reason))),
     policy.deeds.slice(-DEEDS_SHOWN).reverse().map(deed => h('p.deed', h('time', clock(deed.at_ms)), deed.what)));
 }
@@ -28,7 +30,7 @@ export async function openPolicy() {
   const current = await get('policy');
   form.reset();
   form.off.hidden = !current.enabled;
-  if (current.enabled) {
+  if (current.split_above) {
     form.above.value = current.split_above;
     form.below.value = current.merge_below;
     form.window.value = current.window_ms / 1000;
@@ -52,6 +54,7 @@ form.off.onclick = () => apply({});
 form.onsubmit = event => {
   event.preventDefault();
   apply({
+    enabled: true,
     split_above: valueOf(form.above),
     merge_below: valueOf(form.below),
     window_ms: valueOf(form.window, 1000),

@@ -1,0 +1,13 @@
+package io.cleave.core.coordinator.balance;
+
+import io.cleave.core.table.Member;
+
+/**
+ * Why one owner needs relief.
+ *
+ * @param words what an operator is told
+ * @param ways into how many parts its load should be divided; 1 if it is the machine's fault, and any quick node could take it all
+ * @param isBehind whether its appends queue
+ * @param forMs how long it has had trouble of any kind
+ */
+record Trouble(Member owner, double load, String words, int ways, boolean isBehind, long forMs) {}

@@ -1,0 +1,153 @@
+package io.cleave.core.coordinator.balance;
+
+import io.cleave.core.coordinator.membership.SlowNodes;
+import io.cleave.core.coordinator.state.PartitionLoads;
+import io.cleave.core.coordinator.state.SteadyLoads;
+import io.cleave.core.coordinator.state.TableIndex;
+import io.cleave.core.coordinator.state.TermClock;
+import io.cleave.core.metrics.ClusterWaits;
+import io.cleave.core.metrics.ClusterWaits.Cause;
+import io.cleave.core.metrics.Slowness;
+import io.cleave.core.metrics.Stages;
+import io.cleave.core.metrics.Strain;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Member;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the owners that are slow, behind or about to be full, by what they and those who wait for them have measured. */
+final class Troubles {
+    /** Longer than one hiccup shows in a node's {@link Strain}. */
+    private static final long PROOF_MS = 300;
+
+    /** A log leaves a slow disk by itself, and a full thread may only be writing a checkpoint. */
+    private static final long LONG_PROOF_MS = 1000;
+
+    /** A healthy log's appends wait for about one write, or for a linger. */
+    private static final long BEHIND_BEYOND_TWO_WRITES_MICROS = 15_000;
+
+    /** From here on, waits for the CPU may be the node's own doing. */
+    static final int BUSY_PERCENT = 70;
+
+    private static final int NEARLY_FULL_PERCENT = 85;
+
+    /** Below this, the CPU is mostly spent on what doesn't grow with the load. */
+    private static final int TELLING_PERCENT = 25;
+
+    /** A node that is busy with less than so many times the least load is busy with something else. */
+    private static final int TIMES_THE_LEAST_TO_FILL = 5;
+
+    private static final double RISEN = 1.3;
+
+    /** A split starts when the owner would be full this soon, and makes parts that would be half full after the longer time. */
+    private static final long FULL_WITHIN_MS = 1500;
+
+    private static final long PLANNED_FOR_MS = 3000;
+    private static final double AIM_PERCENT = 50;
+
+    /** Nobody knows how much is asked of an owner that is behind. */
+    private static final int WAYS_IF_BEHIND = 4;
+
+    private static final int MOST_WAYS = 8;
+    private static final long NEVER = -1;
+
+    private static final class Watch {
+        final Climb climb = new Climb();
+        long troubledSince = NEVER;
+    }
+
+    private final int leastLoad;
+    private final TermClock time;
+    private final SlowNodes slowNodes;
+    private final PartitionLoads loads;
+    private Map<Incarnation, Watch> watches = Map.of();
+
+    Troubles(int leastLoad, TermClock time, SlowNodes slowNodes, PartitionLoads loads) {
+        this.leastLoad = leastLoad;
+        this.time = time;
+        this.slowNodes = slowNodes;
+        this.loads = loads;
+    }
+
+    /** Those that have lasted, the busiest owner's first. */
+    List<Trouble> look(TableIndex index) {
+        ClusterWaits waits = slowNodes.waits();
+        Map<Incarnation, Watch> next = new HashMap<>();
+        List<Trouble> troubles = new ArrayList<>();
+        for (ClusterWaits.OfNode node : waits.nodes()) {
+            Member owner = index.table().member(node.id());
+            if (owner == null || !owner.live()) {
+                continue;
+            }
+            SteadyLoads.OfNode load = loads.steady().of(owner.incarnation(), index);
+            if (Math.max(load.latest(), load.steady()) >= leastLoad) {
+                Watch watch = next.computeIfAbsent(owner.incarnation(), self -> watches.getOrDefault(self, new Watch()));
+                watch.climb.add(load.latest(), time.now());
+                Trouble trouble = judge(owner, watch, load, node.stages(), waits.usual());
+                if (trouble != null) {
+                    troubles.add(trouble);
+                }
+            }
+        }
+        watches = next;
+        troubles.sort(Comparator.comparingDouble(trouble -> -trouble.load()));
+        return troubles;
+    }
+
+    /** Whether it has shown any sign of trouble, however briefly. */
+    boolean isSuspect(Member node) {
+        Watch watch = watches.get(node.incarnation());
+        return (watch != null && watch.troubledSince != NEVER)
+                || slowNodes.strainOf(node.incarnation()).busyPercent() >= BUSY_PERCENT;
+    }
+
+    /** It has gained or lost load, so what it went through before says nothing. */
+    void forget(Incarnation node) {
+        watches.remove(node);
+    }
+
+    private @Nullable Trouble judge(Member owner, Watch watch, SteadyLoads.OfNode load, Stages stages, Stages usual) {
+        Strain strain = slowNodes.strainOf(owner.incarnation());
+        int busy = load.latest() >= (double) TIMES_THE_LEAST_TO_FILL * leastLoad ? strain.busyPercent() : 0;
+        boolean isBehind = strain.queueMicros() > 2 * stages.logWriteMicros() + BEHIND_BEYOND_TWO_WRITES_MICROS;
+        boolean willFill = busy >= TELLING_PERCENT
+                && watch.climb.isSteady()
+                && busy * watch.climb.factorAfter(FULL_WITHIN_MS) >= 100;
+        Cause cause = slownessOf(owner, strain, stages, usual);
+        if (!isBehind && !willFill && cause == null && busy < NEARLY_FULL_PERCENT) {
+            watch.troubledSince = NEVER;
+            return null;
+        }
+        watch.troubledSince = watch.troubledSince == NEVER ? time.now() : watch.troubledSince;
+        long forMs = time.since(watch.troubledSince);
+        boolean isFelt = isBehind || (cause != null && cause != Cause.DISK);
+        if (!willFill && forMs < (isFelt ? PROOF_MS : LONG_PROOF_MS)) {
+            return null;
+        }
+        String words = willFill
+                ? "its load is climbing, with %d%% of its CPU in use".formatted(busy)
+                : isBehind
+                        ? "its appends queue for " + strain.queueMicros() / 1000 + " ms"
+                        : cause != null && busy < BUSY_PERCENT ? cause.words() : "%d%% of its CPU is in use".formatted(busy);
+        boolean isItsLoad = willFill || busy >= BUSY_PERCENT || (isBehind && load.latest() > RISEN * load.steady());
+        int needed = (int) Math.ceil(busy * watch.climb.factorAfter(PLANNED_FOR_MS) / AIM_PERCENT);
+        int ways = isItsLoad ? Math.min(MOST_WAYS, Math.max(isBehind ? WAYS_IF_BEHIND : 2, needed)) : 1;
+        return new Trouble(owner, Math.max(load.latest(), load.steady()), words, ways, isBehind, forMs);
+    }
+
+    /** A silent node is the failure detector's. A slow disk matters only if the owner's own log can't go round it. */
+    private @Nullable Cause slownessOf(Member owner, Strain strain, Stages stages, Stages usual) {
+        if (Slowness.isSlow(strain.stallMicros(), usual.stallMicros())) {
+            return Cause.CPU;
+        }
+        return slowNodes
+                .presentCauseOf(owner.incarnation())
+                .filter(cause -> cause == Cause.NETWORK
+                        || (cause == Cause.DISK && Slowness.isSlow(stages.logWriteMicros(), usual.logWriteMicros())))
+                .orElse(null);
+    }
+}
