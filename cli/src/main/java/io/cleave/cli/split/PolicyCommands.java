@@ -90,8 +90,7 @@ public final class PolicyCommands {
             return "The policy is off: nothing is split or merged unless somebody asks.";
         }
         if (policy.splitAbove() == 0) {
-            return "The policy is on: slow and full nodes lose load, and what it has split is merged after %d s of calm."
-                    .formatted(policy.cooldownMs() / 1000);
+            return "The policy is on: slow and full nodes lose load, and what it has split is merged once it has cooled.";
         }
         String merging = policy.mergeBelow() == 0
                 ? "never"

@@ -69,6 +69,7 @@ class LateOrdersTest {
                 new Hold(split, true, "ada"),
                 new Abort(split, "ada"),
                 new SetPolicy(Policy.OFF, "ada"),
+                new OperatorRequest.Pin(3, false, "ada"),
                 retention(WEEK),
                 new AddToken(client, "ada"),
                 topics(client, 5),

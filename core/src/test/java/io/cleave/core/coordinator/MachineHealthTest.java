@@ -59,6 +59,7 @@ class MachineHealthTest {
     void soDoesOneThatIsAlsoHot() {
         stage.ask(new OperatorRequest.RaiseFormatLevel(FormatLevel.newest(), "ada"));
         stage.heat.put(0L, 40_000.0);
+        stage.run(20_000);
         List.of(0, 3).forEach(node -> stage.nodes.get(node).heartbeatMs = 400);
         long hash = stage.partition(0).range().first();
         stage.run(3000);

@@ -58,6 +58,12 @@ public record ClusterShape(
                 formatLevel);
     }
 
+    /** Even its tiny loads are worth moving off a slow or full owner. */
+    ClusterShape relievingAnyLoad() {
+        return new ClusterShape(
+                nodes, machines, coordinators, partitions, topics, gossipDelay, limits, patience.relievingAbove(1), formatLevel);
+    }
+
     static final Duration CHECKPOINT_AGE = Duration.ofSeconds(3);
 
     /** For scripted scenarios. */

@@ -76,6 +76,10 @@ public abstract class Host implements Clock, Executor, Network {
         backlog.clear();
     }
 
+    boolean isPaused() {
+        return paused;
+    }
+
     void pause() {
         world.trace(() -> this + " is paused");
         paused = up;

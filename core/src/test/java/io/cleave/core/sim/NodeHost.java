@@ -62,6 +62,9 @@ public final class NodeHost extends FollowingHost {
     /** Through all of the process's lives. */
     final List<String> logged = new ArrayList<>();
 
+    /** What it reports of its CPU. */
+    int busyPercent;
+
     private final NodeInfo info;
 
     @SuppressWarnings("NullAway.Init") // Every host is started as soon as it is made.
@@ -157,6 +160,7 @@ public final class NodeHost extends FollowingHost {
         runOnDisk(self.disk());
         super.boot();
         node = newNode(self);
+        node.stages().watchCpu(() -> busyPercent);
         passing = new Passing(node, this, this::table, this, new SplittableRandom(((long) id() << 32) + life()));
         versionGiven = 0;
         wakeAt = Long.MAX_VALUE;

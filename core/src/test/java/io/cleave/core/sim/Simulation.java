@@ -3,6 +3,7 @@ package io.cleave.core.sim;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 
+import java.util.Optional;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.Append;
 import java.util.List;
@@ -26,7 +27,14 @@ final class Simulation {
     /** Their lanes wake every 5 ms while a batch waits, which makes a run dearer. */
     private static final int SEEDS_PER_DIRECT_RUN = 20;
 
+    private static final int SEEDS_PER_RELIEVING_RUN = 8;
+
     private Simulation() {}
+
+    /** The seed of the nth run in which the policy relieves owners. */
+    static long relieving(long nth) {
+        return SEEDS_PER_RELIEVING_RUN * nth + 1;
+    }
 
     static Reach run(long seed, @Nullable Consumer<String> trace) {
         return run(seed, FormatLevel.newest(), trace);
@@ -39,7 +47,9 @@ final class Simulation {
 
     static Reach run(long seed, UnaryOperator<ClusterShape> adapt, @Nullable Consumer<String> trace) {
         World world = new World(seed, trace);
-        ClusterShape shape = adapt.apply(ClusterShape.draw(world));
+        boolean relieves = seed % SEEDS_PER_RELIEVING_RUN == 1;
+        ClusterShape drawn = ClusterShape.draw(world);
+        ClusterShape shape = adapt.apply(relieves ? drawn.relievingAnyLoad() : drawn);
         int foundedAt = shape.formatLevel();
         BackgroundFaults background = BackgroundFaults.draw(world);
         world.trace(() -> shape + " " + background);
@@ -48,7 +58,11 @@ final class Simulation {
             cluster.await("the ring is dealt out", cluster::isAtRest, Cluster.RECOVERY_BOUND);
         }
         cluster.traffic.touchAll();
-        cluster.traffic.start(world.between(10 * MS, 2 * SECOND), world.random.nextInt(5));
+        if (relieves) {
+            // The policy leaves a cluster alone that has only just started.
+            world.runFor(15 * SECOND);
+        }
+        cluster.traffic.start(world.between(10 * MS, relieves ? 200 * MS : 2 * SECOND), world.random.nextInt(5));
         List<DirectProducer> direct = LongStream.of(Append.NO_PRODUCER, DIRECT_PRODUCER)
                 .filter(id -> seed % SEEDS_PER_DIRECT_RUN == 0)
                 .mapToObj(id -> new DirectProducer(cluster, id, id, cluster.traffic.topics()))
@@ -77,8 +91,10 @@ final class Simulation {
             cluster.wire.setWeather(background);
             cluster.nemesis.start(world.between(150 * MS, 1500 * MS));
         }
+        Optional<BusyHosts> busyHosts = relieves ? Optional.of(new BusyHosts(cluster)) : Optional.empty();
         world.runFor(world.between(4 * SECOND, 20 * SECOND));
 
+        busyHosts.ifPresent(BusyHosts::stop);
         operator.stop();
         direct.forEach(DirectProducer::stop);
         cluster.heal();

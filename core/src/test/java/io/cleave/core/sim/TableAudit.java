@@ -1,5 +1,6 @@
 package io.cleave.core.sim;
 
+import io.cleave.core.table.Policy;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
@@ -76,7 +77,12 @@ public final class TableAudit {
                 .anyMatch(change -> change instanceof Change.PutSplit put
                         && put.split().phase() == Phase.CUTOVER
                         && put.split().parent() == was.id());
-        if (cutOver) {
+        boolean relievedInSplit = commit.who().equals(Policy.NAME)
+                && commit.changes().stream()
+                        .anyMatch(change -> change instanceof Change.PutSplit put
+                                && put.split().parent() == was.id()
+                                && put.split().source().equals(now.owner()));
+        if (cutOver || relievedInSplit) {
             world.require(was.isSettled(), () -> "cut over before it was settled: " + was);
         } else {
             requireClosed(was.owner(), "succeeded");

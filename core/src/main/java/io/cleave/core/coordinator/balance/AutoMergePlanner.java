@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator.balance;
 
+import io.cleave.core.table.Child;
 import io.cleave.core.coordinator.membership.SlowNodes;
 import java.util.stream.Stream;
 import java.util.TreeSet;
@@ -30,7 +31,7 @@ import java.util.Set;
  */
 final class AutoMergePlanner {
     private static final int TOPICS_PER_SECOND = 20_000;
-    private static final int MAX_DOUBLINGS = 5;
+    private static final int MAX_DOUBLINGS = 8;
 
     /** A split this soon after a merge shows that the merge was a mistake. */
     private static final int REGRET_IN_COOLDOWNS = 4;
@@ -38,8 +39,14 @@ final class AutoMergePlanner {
     /** The last merge in one seeded range, and how often in a row such merges have been regretted. */
     private record Past(long mergedAt, int regrets) {}
 
-    /** An owner with more of its CPU in use is given nothing to merge. */
+    /** Two of its own pieces are cold while their owners together use no more of a CPU than this. */
     private static final int MOST_BUSY_PERCENT = 40;
+
+    /** Each piece is one more that can meet a slow machine, so its own wait only for this share of the cooldown. */
+    private static final int SOONER = 20;
+
+    private static final double LIGHTER = 0.75;
+    private static final double TELLING_SLOW_SHARE = 0.02;
 
     private final int leastLoad;
     private final TermClock time;
@@ -53,6 +60,9 @@ final class AutoMergePlanner {
 
     /** The first hashes of the pieces that the policy has cut off. A new lease holder knows those of the splits that the table lists. */
     private final SortedSet<Long> ownCuts = new TreeSet<>();
+
+    /** For each seeded range, the appends a second of what the policy last split there. */
+    private final Map<Integer, Double> splitAt = new HashMap<>();
 
     private final Queue<Split> started = new ArrayDeque<>();
     private boolean hasInherited;
@@ -119,19 +129,26 @@ final class AutoMergePlanner {
         return table.partitions().stream().skip(1).map(partition -> partition.range().first()).toList();
     }
 
-    /** Without an operator's limit, two pieces are cold if together they have no more than the mean node, and their owners are at ease. */
     private boolean isCold(Partition lower, Partition upper, Table table) {
         if (table.policy().hasLimits()) {
             return heatOf(lower, upper) < table.policy().mergeBelow();
         }
-        return heatOf(lower, upper) < Math.max(leastLoad, loads.totalRate() / table.members().size())
-                && Stream.of(lower, upper).allMatch(each -> slowNodes.strainOf(each.owner()).busyPercent() <= MOST_BUSY_PERCENT);
+        int busyPercent = Stream.of(lower.owner(), upper.owner())
+                .distinct()
+                .mapToInt(owner -> slowNodes.strainOf(owner).busyPercent())
+                .sum();
+        // What was cut for its bytes or its waits shows in no CPU, so the pair must also be lighter than what was too much.
+        double tooMuch = splitAt.getOrDefault(seededRange(upper.range().first(), table), Double.MAX_VALUE);
+        return heatOf(lower, upper) < leastLoad || (busyPercent <= MOST_BUSY_PERCENT && heatOf(lower, upper) < LIGHTER * tooMuch);
     }
 
     /** Heat that comes and goes would be split and merged for ever, so each regretted merge doubles the next wait. */
     private void noteRegret(Split split, Table table) {
         int range = seededRange(split.children().get(0).range().first(), table);
         Past past = pasts.get(range);
+        if (split.kind() == Split.Kind.SPLIT) {
+            splitAt.put(range, split.children().stream().mapToDouble(Child::load).sum());
+        }
         if (split.kind() == Split.Kind.MERGE) {
             pasts.put(range, new Past(time.now(), past == null ? 0 : past.regrets()));
         } else if (split.kind() == Split.Kind.SPLIT && past != null && past.mergedAt() >= 0) {
@@ -149,7 +166,10 @@ final class AutoMergePlanner {
             return PolicyVerdict.nothing("%s, but have been cold for only %d s of %d"
                     .formatted(pair, streaks.of(lower) / 1000, timeoutMs / 1000));
         }
-        boolean lowerMoves = loads.of(lower).topics() < loads.of(upper).topics();
+        double lowerLessSteadyBy = slowNodes.slowShareOf(lower.owner().node()) - slowNodes.slowShareOf(upper.owner().node());
+        boolean lowerMoves = Math.abs(lowerLessSteadyBy) >= TELLING_SLOW_SHARE
+                ? lowerLessSteadyBy > 0
+                : loads.of(lower).topics() < loads.of(upper).topics();
         Split.Terms terms =
                 new Split.Terms(TOPICS_PER_SECOND, false, (lowerMoves ? upper : lower).id(), Policy.NAME, "");
         return new PolicyVerdict(
@@ -163,7 +183,7 @@ final class AutoMergePlanner {
 
     private long timeoutMs(Partition partition, Table table) {
         Past past = pasts.get(seededRange(partition.range().first(), table));
-        return table.policy().cooldownMs() << (past == null ? 0 : past.regrets());
+        return table.policy().cooldownMs() / (table.policy().hasLimits() ? 1 : SOONER) << (past == null ? 0 : past.regrets());
     }
 
     private static int seededRange(long hash, Table table) {

@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator.balance;
 
+import java.util.stream.Stream;
 import io.cleave.core.coordinator.membership.FailureDetector;
 import io.cleave.core.coordinator.membership.Placement;
 import io.cleave.core.coordinator.request.Cut;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 final class LoadShedder {
     /** After a change, for so long its nodes' measures are still those of the time before, or of the change itself. */
     private static final long SETTLE_MS = 1000;
+
+    /** That is so only if the change concerns one part in so many of a node's load. */
+    private static final int MOST_PARTS = 10;
 
     /** A fifth of the machines may be slow at any time, so only a partition with this share of all load is worth moves for that. */
     private static final double LEAST_SHARE = 0.01;
@@ -98,7 +102,7 @@ final class LoadShedder {
         this.failureDetector = failureDetector;
         this.loads = loads;
         this.overloaded = overloaded;
-        troubles = new Troubles(leastLoad, time, failureDetector.slowNodes, loads);
+        troubles = new Troubles(leastLoad, time, failureDetector, loads);
     }
 
     /**
@@ -128,8 +132,12 @@ final class LoadShedder {
     private void noteChanges(TableIndex index) {
         for (Split split : index.openSplits()) {
             if (split.kind() != Split.Kind.REBALANCE && !isLingering(split)) {
-                changedAt.put(split.source(), time.now());
-                split.moving().forEach(child -> changedAt.put(child.destination(), time.now()));
+                split.moving().forEach(child -> {
+                    double moved = loads.plannedFor(split, child).total();
+                    Stream.of(split.source(), child.destination())
+                            .filter(party -> MOST_PARTS * moved >= loads.steady().of(party, index).latest())
+                            .forEach(party -> changedAt.put(party, time.now()));
+                });
                 chases.computeIfPresent(split.children().get(0).range(), (range, was) -> new Chase(time.now(), was.moves()));
             }
         }
@@ -179,6 +187,9 @@ final class LoadShedder {
         Relief relieve(Trouble trouble, Partition busiest) {
             String facts = "node %d has partition %d with %s, and %s"
                     .formatted(trouble.owner().id(), busiest.id(), PolicyVerdict.rate(loadOf(busiest)), trouble.words());
+            if (troubles.isBeyondHelp(trouble)) {
+                return noRoom(trouble, facts);
+            }
             if (loadOf(busiest) < leastLoad || (trouble.ways() > 1 && loadOf(busiest) < ONE_OF_MANY * trouble.load())) {
                 return evenOut(trouble);
             }
@@ -186,8 +197,8 @@ final class LoadShedder {
             if (index.table().policy().isPinned(busiest.range())) {
                 return Relief.none(facts + ", but that is pinned");
             }
-            if (!busiest.isSettled() || !failureDetector.isHeard(busiest.owner())) {
-                return Relief.none(facts + ", but that is changing owner or isn't being served");
+            if (!failureDetector.isHeard(busiest.owner())) {
+                return Relief.none(facts + ", but that isn't being served just now");
             }
             if (isResting.test(busiest)) {
                 return Relief.none(facts + ", but the last attempt hasn't gone through");
@@ -196,7 +207,11 @@ final class LoadShedder {
                 return Relief.none(facts + ", but so much has been moved lately that it must wait");
             }
             Chase chase = chases.get(busiest.range());
-            boolean isChased = chase != null && time.since(chase.at()) < chase.lastsMs();
+            // A host takes the CPU whatever its guest has to do, so that must happen twice in a row to blame the partition.
+            boolean isChased = chase != null && time.since(chase.at()) < chase.lastsMs() && (chase.moves() > 1 || !trouble.lacksCpu());
+            if (isChased && trouble.ways() == 1 && loadOf(busiest) < (double) Troubles.TIMES_THE_LEAST_TO_FILL * leastLoad) {
+                return Relief.none(facts + ", but that has just been moved in vain");
+            }
             // With as much again beside it, a partition is a fair share to give away.
             boolean movesWhole = (trouble.ways() == 1 || 2 * loadOf(busiest) <= trouble.load()) && !isChased;
             if (open != null && open.kind() != Split.Kind.REBALANCE) {
@@ -250,7 +265,7 @@ final class LoadShedder {
             if (!isLingering(open) || open.kind() == Split.Kind.MERGE || open.parent() != parent.id()) {
                 return Relief.none("%s, but that is part of %s".formatted(facts, name));
             }
-            Optional<Member> taker = movesWhole ? takerOfParent(trouble, parent, open) : Optional.empty();
+            Optional<Member> taker = movesWhole && parent.isSettled() ? takerOfParent(trouble, parent, open) : Optional.empty();
             if (taker.isPresent()) {
                 takers.remove(taker.get());
                 changedAt.put(taker.get().incarnation(), time.now());
@@ -274,7 +289,7 @@ final class LoadShedder {
             return takersOf(trouble, loadOf(parent), loads.heapBytesOf(parent)).stream()
                     .filter(node -> open.moving().stream().noneMatch(child -> child.destination().node() == node.id()))
                     .filter(node -> topics < FEW_TOPICS || follows.test(node))
-                    .min(Comparator.comparing(node -> !follows.test(node)));
+                    .min(Comparator.comparing((Member node) -> !follows.test(node)).thenComparing(placement::isUnsteady));
         }
 
         /** Those that would then have less than a full owner has now, or not much more than a slow one. */

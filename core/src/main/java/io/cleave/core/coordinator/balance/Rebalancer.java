@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator.balance;
 
+import java.util.stream.Collectors;
 import io.cleave.core.coordinator.membership.FailureDetector;
 import io.cleave.core.coordinator.membership.Placement;
 import io.cleave.core.coordinator.state.CommitDraft;
@@ -46,8 +47,8 @@ public final class Rebalancer {
 
     private static final double BUSY_SHARE = 0.8;
 
-    /** A node that was slow for more of the last minute is given nothing. */
-    private static final double MOST_SLOW_SHARE = 0.25;
+    /** A partition with so many times the mean node's load is moved only to relieve its owner. */
+    private static final int HOT_TIMES_THE_MEAN = 2;
 
     private static final int TOPICS_PER_SECOND = 20_000;
     private static final int MAX_DRAINS_AT_ONCE = 16;
@@ -69,6 +70,9 @@ public final class Rebalancer {
 
     /** The nodes that are to share the load. */
     private List<Member> sharing = List.of();
+
+    /** Those of them that are given nothing, because they have lately been slow. */
+    private Set<Incarnation> unsteady = Set.of();
 
     private int share;
     private long lookedAt;
@@ -101,6 +105,10 @@ public final class Rebalancer {
                 .toList();
         List<Incarnation> destinations =
                 sharing.stream().map(Member::incarnation).toList();
+        Placement placement = new Placement(index, failureDetector, loads);
+        unsteady = settings.relievesIn(index.table())
+                ? sharing.stream().filter(placement::isUnsteady).map(Member::incarnation).collect(Collectors.toSet())
+                : Set.of();
         share = index.table().partitions().size() / Math.max(1, destinations.size());
         machinesAreBusy = destinations.stream()
                         .mapToDouble(failureDetector::machineBusyOf)
@@ -215,7 +223,7 @@ public final class Rebalancer {
                 .filter(node -> failureDetector.isFit(node.incarnation()) && !failureDetector.isRetiring(node))
                 .toList();
         MovePlanner planner = new MovePlanner(
-                fit, evenness, index, new Placement(index, failureDetector, loads), loads, overloaded::mayMove);
+                fit, evenness, index, new Placement(index, failureDetector, loads), loads, partition -> mayMove(partition, index.table()));
         List<Move> moves = new ArrayList<>();
         for (Member to :
                 planner.free().filter(node -> wantsFilling(node, index)).toList()) {
@@ -264,17 +272,17 @@ public final class Rebalancer {
     private boolean wantsFilling(Member node, TableIndex index) {
         return filling.contains(node.incarnation())
                 && !full.containsKey(node.incarnation())
-                && !isUnsteady(node.id(), index.table())
+                && !unsteady.contains(node.incarnation())
                 && MovePlanner.count(node, index) < share;
     }
 
     private boolean mayTake(Incarnation node, Table table) {
-        return failureDetector.writableForMs(node) >= fillAfterMs && !wasEmptiedOnPurpose(node, table) && !isUnsteady(node.node(), table);
+        return failureDetector.writableForMs(node) >= fillAfterMs && !wasEmptiedOnPurpose(node, table) && !unsteady.contains(node);
     }
 
-    private boolean isUnsteady(int node, Table table) {
-        return settings.relievesIn(table)
-                && (failureDetector.slowNodes.isSlow(node) || failureDetector.slowNodes.slowShareOf(node) > MOST_SLOW_SHARE);
+    private boolean mayMove(Partition partition, Table table) {
+        double hot = Math.max((double) Troubles.TIMES_THE_LEAST_TO_FILL * settings.relieveAbove(), HOT_TIMES_THE_MEAN * meanAppends());
+        return overloaded.mayMove(partition) && !(settings.relievesIn(table) && loads.rateOf(partition) > hot);
     }
 
     private void open(List<Move> moves, String why, CommitDraft draft, Table table) {

@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator.balance;
 
+import io.cleave.core.coordinator.membership.FailureDetector;
 import io.cleave.core.coordinator.membership.SlowNodes;
 import io.cleave.core.coordinator.state.PartitionLoads;
 import io.cleave.core.coordinator.state.SteadyLoads;
@@ -27,11 +28,21 @@ final class Troubles {
     /** A log leaves a slow disk by itself, and a full thread may only be writing a checkpoint. */
     private static final long LONG_PROOF_MS = 1000;
 
+    /** An owner that doesn't stand out gains few writers much, and is one of many that are slow for a moment. */
+    private static final long ORDINARY_PROOF_MS = 2000;
+
+    private static final double STANDS_OUT = 1.5;
+
+    /** While all nodes start, or all get far more to do, code is cold and clients catch up. That passes by itself. */
+    private static final long UPHEAVAL_PROOF_MS = 3000;
+
+    private static final long COLD_MS = 15_000;
+
     /** A healthy log's appends wait for about one write, or for a linger. */
     private static final long BEHIND_BEYOND_TWO_WRITES_MICROS = 15_000;
 
     /** From here on, waits for the CPU may be the node's own doing. */
-    static final int BUSY_PERCENT = 70;
+    private static final int BUSY_PERCENT = 70;
 
     private static final int NEARLY_FULL_PERCENT = 85;
 
@@ -39,9 +50,10 @@ final class Troubles {
     private static final int TELLING_PERCENT = 25;
 
     /** A node that is busy with less than so many times the least load is busy with something else. */
-    private static final int TIMES_THE_LEAST_TO_FILL = 5;
+    static final int TIMES_THE_LEAST_TO_FILL = 5;
 
     private static final double RISEN = 1.3;
+    private static final double SOARED = 3;
 
     /** A split starts when the owner would be full this soon, and makes parts that would be half full after the longer time. */
     private static final long FULL_WITHIN_MS = 1500;
@@ -62,19 +74,30 @@ final class Troubles {
 
     private final int leastLoad;
     private final TermClock time;
+    private final FailureDetector failureDetector;
     private final SlowNodes slowNodes;
     private final PartitionLoads loads;
     private Map<Incarnation, Watch> watches = Map.of();
 
-    Troubles(int leastLoad, TermClock time, SlowNodes slowNodes, PartitionLoads loads) {
+    /** Over all nodes, as of the last look. */
+    private double allLatest;
+
+    private double allSteady;
+    private int nodes;
+    private int coldNodes;
+    private int busyNodes;
+
+    Troubles(int leastLoad, TermClock time, FailureDetector failureDetector, PartitionLoads loads) {
         this.leastLoad = leastLoad;
         this.time = time;
-        this.slowNodes = slowNodes;
+        this.failureDetector = failureDetector;
+        slowNodes = failureDetector.slowNodes;
         this.loads = loads;
     }
 
     /** Those that have lasted, the busiest owner's first. */
     List<Trouble> look(TableIndex index) {
+        sumUp(index);
         ClusterWaits waits = slowNodes.waits();
         Map<Incarnation, Watch> next = new HashMap<>();
         List<Trouble> troubles = new ArrayList<>();
@@ -96,6 +119,37 @@ final class Troubles {
         watches = next;
         troubles.sort(Comparator.comparingDouble(trouble -> -trouble.load()));
         return troubles;
+    }
+
+    private void sumUp(TableIndex index) {
+        allLatest = 0;
+        allSteady = 0;
+        nodes = 0;
+        coldNodes = 0;
+        busyNodes = 0;
+        for (Member member : index.table().members()) {
+            if (member.live() && !member.draining()) {
+                SteadyLoads.OfNode load = loads.steady().of(member.incarnation(), index);
+                allLatest += load.latest();
+                allSteady += load.steady();
+                nodes++;
+                coldNodes += failureDetector.writableForMs(member.incarnation()) < COLD_MS ? 1 : 0;
+                busyNodes += slowNodes.strainOf(member.incarnation()).busyPercent() >= BUSY_PERCENT ? 1 : 0;
+            }
+        }
+    }
+
+    /** Where most nodes are busy, a move costs more than it gains, unless its source has far more than the others. */
+    boolean isBeyondHelp(Trouble trouble) {
+        return 2 * busyNodes > nodes && !standsOut(trouble.load());
+    }
+
+    private boolean standsOut(double load) {
+        return load >= STANDS_OUT * allLatest / Math.max(1, nodes);
+    }
+
+    private boolean isInUpheaval(SteadyLoads.OfNode owner) {
+        return 2 * coldNodes > nodes || allLatest - owner.latest() > Math.max(leastLoad / 2.0, STANDS_OUT * (allSteady - owner.steady()));
     }
 
     /** Whether it has shown any sign of trouble, however briefly. */
@@ -125,7 +179,9 @@ final class Troubles {
         watch.troubledSince = watch.troubledSince == NEVER ? time.now() : watch.troubledSince;
         long forMs = time.since(watch.troubledSince);
         boolean isFelt = isBehind || (cause != null && cause != Cause.DISK);
-        if (!willFill && forMs < (isFelt ? PROOF_MS : LONG_PROOF_MS)) {
+        double carried = Math.max(load.latest(), load.steady());
+        long proofMs = !standsOut(carried) ? ORDINARY_PROOF_MS : willFill ? 0 : isFelt ? PROOF_MS : LONG_PROOF_MS;
+        if (forMs < (isInUpheaval(load) ? UPHEAVAL_PROOF_MS : proofMs)) {
             return null;
         }
         String words = willFill
@@ -135,8 +191,9 @@ final class Troubles {
                         : cause != null && busy < BUSY_PERCENT ? cause.words() : "%d%% of its CPU is in use".formatted(busy);
         boolean isItsLoad = willFill || busy >= BUSY_PERCENT || (isBehind && load.latest() > RISEN * load.steady());
         int needed = (int) Math.ceil(busy * watch.climb.factorAfter(PLANNED_FOR_MS) / AIM_PERCENT);
-        int ways = isItsLoad ? Math.min(MOST_WAYS, Math.max(isBehind ? WAYS_IF_BEHIND : 2, needed)) : 1;
-        return new Trouble(owner, Math.max(load.latest(), load.steady()), words, ways, isBehind, forMs);
+        int least = !isBehind ? 2 : load.latest() > SOARED * load.steady() ? MOST_WAYS : WAYS_IF_BEHIND;
+        int ways = isItsLoad ? Math.min(MOST_WAYS, Math.max(least, needed)) : 1;
+        return new Trouble(owner, carried, words, ways, isBehind, cause == Cause.CPU && !isBehind && !isItsLoad, forMs);
     }
 
     /** A silent node is the failure detector's. A slow disk matters only if the owner's own log can't go round it. */

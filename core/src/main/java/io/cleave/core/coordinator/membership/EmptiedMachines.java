@@ -30,7 +30,7 @@ public final class EmptiedMachines {
     private static final long WAIT_MS_PER_SQUARED_MACHINE = 30;
 
     private static final long SHORTEST_WAIT_MS = 2000;
-    private static final long LONGEST_WAIT_MS = 120_000;
+    private static final long LONGEST_WAIT_MS = 30_000;
 
     /** With little load, a machine must be this slow for this long. */
     private static final long VERY_SLOW_MICROS = 50_000;
@@ -40,15 +40,22 @@ public final class EmptiedMachines {
     /** It doubles each time, since an empty machine may be quick only because it is idle. */
     private static final long WELL_MS_TO_RETURN = 30_000;
 
+    private static final int WELL_COUNTS_TIMES = 4;
     private static final int MAX_DOUBLINGS = 7;
     private static final long PARTITIONS_SUSPECT_MS = 120_000;
+
+    /** Among more, nearly every machine gets something from an emptied one, and what is heavy has been followed by itself. */
+    private static final int FEW_MACHINES = 12;
+
     private static final long WELL_MS_TO_END_AN_EXCUSE = 600_000;
     private static final int LEAST_MACHINES = 3;
-    private static final int MACHINES_FOR_EACH_EMPTIED = 10;
+    private static final int MACHINES_FOR_EACH_EMPTIED = 6;
     private static final int MOST_BUSY_PERCENT = 70;
 
     private static final class History {
-        long wellAt;
+        /** The time for which it has been slow, less a multiple of the time for which it has been well since. */
+        long slowMs;
+
         long slowAt;
         int timesEmptied;
         boolean isExcused;
@@ -62,6 +69,7 @@ public final class EmptiedMachines {
     private final Map<String, History> histories = new HashMap<>();
     private final Map<String, Emptying> emptied = new TreeMap<>();
     private long lookedAt;
+    private boolean needsEveryNode;
 
     EmptiedMachines(CoordinatorSettings settings, TermClock time, SlowNodes slowNodes) {
         this.settings = settings;
@@ -70,7 +78,7 @@ public final class EmptiedMachines {
     }
 
     public boolean contains(String machine) {
-        return emptied.containsKey(machine);
+        return !needsEveryNode && emptied.containsKey(machine);
     }
 
     /** In words for an operator, for as long as they stay slow. */
@@ -86,7 +94,9 @@ public final class EmptiedMachines {
         if (time.since(lookedAt) < LOOK_EVERY_MS) {
             return;
         }
+        long passedMs = Math.min(2 * LOOK_EVERY_MS, time.since(lookedAt));
         lookedAt = time.now();
+        needsEveryNode = mayNeedEveryNode(index);
         Map<String, List<Member>> machines = index.table().members().stream()
                 .filter(member -> member.live() && !member.draining())
                 .collect(Collectors.groupingBy(member -> member.info().machine(), TreeMap::new, Collectors.toList()));
@@ -94,20 +104,19 @@ public final class EmptiedMachines {
         Map<String, Long> waitMicros = slowNodes.waits().culprits().stream()
                 .filter(culprit -> culprit.wholeMachine() && culprit.cause() != Cause.DISK)
                 .collect(Collectors.toMap(Culprit::machine, Culprit::waitMicros, Math::max));
-        machines.keySet().forEach(machine -> note(historyOf(machine), waitMicros.containsKey(machine)));
+        machines.keySet().forEach(machine -> note(historyOf(machine), waitMicros.containsKey(machine), passedMs));
         emptied.keySet().removeIf(machine -> !machines.containsKey(machine) || hasRecovered(historyOf(machine)));
         if (settings.relieveAbove() == 0
                 || !index.table().policy().relieves()
-                || machines.size() < LEAST_MACHINES
-                || mayNeedEveryNode(index)) {
+                || machines.size() < LEAST_MACHINES) {
             emptied.clear();
             return;
         }
         long waitMs = Math.min(
                 LONGEST_WAIT_MS, Math.max(SHORTEST_WAIT_MS, WAIT_MS_PER_SQUARED_MACHINE * machines.size() * machines.size()));
         machines.forEach((machine, nodes) -> {
-            long slowMs = time.since(historyOf(machine).wellAt);
-            if (slowMs >= waitMs && !contains(machine) && !historyOf(machine).isExcused) {
+            long slowMs = historyOf(machine).slowMs;
+            if (slowMs >= waitMs && waitMicros.containsKey(machine) && !emptied.containsKey(machine) && !historyOf(machine).isExcused) {
                 double load = ownedBy(nodes, index).mapToDouble(loads::totalOf).sum();
                 boolean matters = (load >= settings.relieveAbove() && settings.relievesIn(index.table()))
                         || (slowMs >= QUIET_WAIT_MS && waitMicros.getOrDefault(machine, 0L) >= VERY_SLOW_MICROS);
@@ -118,11 +127,12 @@ public final class EmptiedMachines {
         });
     }
 
-    private void note(History history, boolean isSlow) {
+    private void note(History history, boolean isSlow, long passedMs) {
         if (isSlow) {
+            history.slowMs = Math.min(LONGEST_WAIT_MS, history.slowMs + passedMs);
             history.slowAt = time.now();
         } else {
-            history.wellAt = time.now();
+            history.slowMs = Math.max(0, history.slowMs - WELL_COUNTS_TIMES * passedMs);
             history.isExcused &= time.since(history.slowAt) < WELL_MS_TO_END_AN_EXCUSE;
         }
     }
@@ -131,7 +141,9 @@ public final class EmptiedMachines {
         History history = historyOf(machine);
         Set<HashRange> ranges = ownedBy(nodes, index).map(Partition::range).collect(Collectors.toSet());
         Map.copyOf(emptied).forEach((earlier, emptying) -> {
-            if (time.since(emptying.since()) < PARTITIONS_SUSPECT_MS && emptying.ranges().stream().anyMatch(ranges::contains)) {
+            if (time.since(emptying.since()) < PARTITIONS_SUSPECT_MS
+                    && machines < FEW_MACHINES
+                    && emptying.ranges().stream().anyMatch(ranges::contains)) {
                 emptied.remove(earlier);
                 historyOf(earlier).isExcused = true;
                 history.isExcused = true;
@@ -174,10 +186,6 @@ public final class EmptiedMachines {
     }
 
     private History historyOf(String machine) {
-        return histories.computeIfAbsent(machine, unknown -> {
-            History history = new History();
-            history.wellAt = time.now();
-            return history;
-        });
+        return histories.computeIfAbsent(machine, unknown -> new History());
     }
 }
