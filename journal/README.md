@@ -65,7 +65,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Planned moves reorder the records of a Java producer with `acks=1`](bugs/java-acks-one-reorders-in-moves.md) | partly fixed |
 | [Another producer's timestamp makes a new batch look like a renumbered one](bugs/new-record-called-renumbered.md) | partly fixed |
 | [Batches between two lost stretches of a log are lost too, if nothing shows their topic's life](bugs/batches-of-no-known-life.md) | partly fixed |
-| [A machine that is slow but still heard keeps its partitions](bugs/slow-machine-keeps-its-partitions.md) | partly fixed |
+| [A machine that is slow but still heard keeps its partitions](bugs/slow-machine-keeps-its-partitions.md) | fixed |
 | [Sarama skipped records after a rejoin in its group's first seconds, or with a shared client](bugs/sarama-skips-after-early-rejoin.md) | partly fixed |
 | [In a tier of gateways, lists of groups hang or have each group twice](bugs/tier-breaks-group-lists.md) | partly fixed |
 | [Java's clients before 4.0 never move to another gateway](bugs/tier-strands-spring.md) | open |

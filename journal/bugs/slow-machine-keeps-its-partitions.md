@@ -1,6 +1,6 @@
 # A machine that is slow but still heard keeps its partitions
 
-Status: partly fixed.
+Status: fixed.
 
 **Found by** the developers, in [a run of 400 nodes](../runs-at-scale.md). Two hosts lost over half of their cores to others, and the worst wait was 13.6 s. That cause is inferred.
 
@@ -9,7 +9,7 @@ Status: partly fixed.
 **A first attempt** drained any machine whose heartbeats had come late ten times in a row. But a hot owner's heartbeats are late too. When the lateness followed one partition, the rule chased it round the cluster:
 it moved 46 times in five minutes, and took everything else on each machine along, in 2,234 commits.
 
-**Fix.** `SlowMachines` empties a machine after 30 s of lateness, unless its partitions may be the cause. It leaves one with over twice the others' load alone. If the lateness follows the partitions that it moved, both machines are excused.
+**A second attempt,** `SlowMachines`, empties a machine after 30 s of lateness, unless its partitions may be the cause. It leaves one with over twice the others' load alone. If the lateness follows the partitions that it moved, both machines are excused.
 Excusing only the second didn't suffice: the rebalancer gave the partition back, and it moved seven times in 15 minutes. It now moves twice at most.
 A failover or a drain that is under way gets the slow machine back, since it may need that memory. It must also be [far later than the others](crowded-machines-emptied-in-turn.md).
 
@@ -17,7 +17,7 @@ A failover or a drain that is under way gets the slow machine back, since it may
 
 **Cost.** A machine that is slow only under load is emptied and filled again, at intervals that double up to about an hour. A new lease holder starts afresh.
 
-**What is left.** A machine that is both slow and hot looks like one that is only hot. Nodes could report the CPU time that their host takes from them, which their own load doesn't raise, but testing that needs virtual machines.
-Nobody knows whether the heartbeats in that run were late enough for this rule.
+That left a machine that is both slow and hot, and one whose heartbeats are on time.
 
-Known issue: a slow machine keeps its partitions if it also has over twice the others' load, or if its heartbeats are on time.
+**Fix.** [The policy](../shedding-load.md) goes by the waits that nodes measure, and tells slow from hot by the CPU that the owner really uses. `EmptiedMachines` took the place of `SlowMachines`, and kept its excuses.
+`SheddingTest` and `MachineHealthTest.soDoesOneThatIsAlsoHot` test that.

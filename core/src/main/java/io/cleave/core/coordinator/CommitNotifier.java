@@ -19,14 +19,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
 /** Tells nodes of the commits that concern them. The rest reaches them by gossip. */
 final class CommitNotifier {
     private final ToLongFunction<Incarnation> timeoutMsOf;
     private final LongSupplier meanAppends;
-    private final Supplier<List<Integer>> slowNodes;
+    private final Function<Incarnation, List<Integer>> slowNodes;
     private final Network network;
     private final Map<Integer, Long> concerning = new HashMap<>();
     private long concerningAll;
@@ -34,7 +34,7 @@ final class CommitNotifier {
     CommitNotifier(
             ToLongFunction<Incarnation> timeoutMsOf,
             LongSupplier meanAppends,
-            Supplier<List<Integer>> slowNodes,
+            Function<Incarnation, List<Integer>> slowNodes,
             Network network,
             Table table) {
         this.slowNodes = slowNodes;
@@ -56,7 +56,7 @@ final class CommitNotifier {
                         version,
                         timeoutMsOf.applyAsLong(incarnation),
                         meanAppends.getAsLong(),
-                        slowNodes.get()));
+                        slowNodes.apply(incarnation)));
     }
 
     void tell(Member member, Table table) {

@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator;
 
+import io.cleave.core.coordinator.membership.AvoidedNodes;
 import io.cleave.core.Clock;
 import io.cleave.core.Invariant;
 import io.cleave.core.coordinator.admin.FormatUpgrade;
@@ -119,6 +120,7 @@ public final class Coordinator {
     private final RoundRunner rounds;
     private final HeatHistory heat;
     private final LatencyHistory latencies;
+    private final AvoidedNodes avoided;
     private final CommitNotifier notifier;
     private final CommitBatching admissions;
     private final CommitBatching inheritances;
@@ -182,8 +184,9 @@ public final class Coordinator {
         rounds = new RoundRunner(time, failureDetector, loads, logs, thread);
         heat = new HeatHistory(clock, time, loads);
         latencies = new LatencyHistory(clock);
+        avoided = new AvoidedNodes(time, failureDetector, loads);
         notifier = new CommitNotifier(
-                hotNodes::shortestTimeoutMs, rebalancer::meanAppends, failureDetector.slowNodes::all, network, table);
+                hotNodes::shortestTimeoutMs, rebalancer::meanAppends, avoided::by, network, table);
         admissions = new CommitBatching(time, failureDetector, LONGEST_ADMISSION_GAP_MS);
         inheritances = new CommitBatching(time, failureDetector, LONGEST_INHERITANCE_GAP_MS);
         nodeChecks = new Pacing(time);
@@ -279,6 +282,7 @@ public final class Coordinator {
             rebalancer.tick(index);
         }
         failureDetector.slowNodes.tick(index.table());
+        avoided.tick(index);
         closings.tick();
         disks.tick(index.table());
         formats.tick();

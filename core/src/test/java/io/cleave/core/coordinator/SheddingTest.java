@@ -63,6 +63,34 @@ class SheddingTest {
     }
 
     @Test
+    void onlyAHotOwnerIsToldToAvoidAMachineThatHasLatelyBeenSlow() {
+        cluster.stolenCores[5] = 4;
+        cluster.run(10_000);
+        cluster.stolenCores[5] = 0;
+        cluster.run(3000);
+
+        assertThat(cluster.stage.nodes.get(0).toldSlow).containsExactly(5, 17);
+        assertThat(cluster.stage.nodes.get(1).toldSlow).isEmpty();
+    }
+
+    @Test
+    void aNewNodeOnASlowMachineIsNotFilled() {
+        cluster = new NoisyCluster(24, 12);
+        cluster.hotRate = 100;
+        cluster.rateOfEachNode = 100;
+        cluster.stolenCores[5] = 4;
+        cluster.stage.nodes.get(5).silent = true;
+        cluster.run(3000);
+        cluster.stage.nodes.get(5).silent = false;
+        cluster.run(60_000);
+        assertThat(cluster.stage.ownedBy(5)).isEmpty();
+
+        cluster.stolenCores[5] = 0;
+        cluster.run(180_000);
+        assertThat(cluster.stage.ownedBy(5)).isNotEmpty();
+    }
+
+    @Test
     void oneHiccupMovesNothing() {
         cluster.hotRate = 10_000;
         cluster.stolenCores[0] = 6;
@@ -242,7 +270,6 @@ class SheddingTest {
 
         assertThat(cluster.troubledShare()).isLessThan(0.1);
         assertThat(cluster.changes()).isBetween(1L, 12L);
-        System.out.println("OUT "+nodes+" "+cluster.troubledShare()+" "+cluster.changes()+" "+(cluster.stage.table.ringVersion() - ringBefore)+" "+seconds.size()+" "+cluster.stage.commits.size()+" "+cluster.hotPartitions().size());
         assertThat(cluster.stage.table.ringVersion() - ringBefore).as("with the machines that are emptied").isLessThanOrEqualTo(2L * seconds.size());
         assertThat(cluster.stage.commits).noneMatch(commit -> commit.why().contains("evicted"));
     }

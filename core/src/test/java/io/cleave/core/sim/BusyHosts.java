@@ -3,6 +3,7 @@ package io.cleave.core.sim;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 
+import io.cleave.core.ring.TopicNames;
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Policy;
@@ -13,6 +14,9 @@ import io.cleave.core.table.Table;
  * others report a full CPU, which a simulation can't fill. Now and then an operator pins a partition or turns the policy off.
  */
 final class BusyHosts {
+    /** It merges its own pieces after a second. */
+    private static final Policy HASTY = new Policy(0, 0, 1000, 20_000, 2);
+
     private final Cluster cluster;
     private final World world;
     private boolean working = true;
@@ -20,7 +24,8 @@ final class BusyHosts {
     BusyHosts(Cluster cluster) {
         this.cluster = cluster;
         world = cluster.world;
-        repeat(world.between(500 * MS, 3 * SECOND));
+        ask(new OperatorRequest.SetPolicy(HASTY, "operator"));
+        repeat(world.between(500 * MS, 2 * SECOND));
     }
 
     void stop() {
@@ -41,21 +46,21 @@ final class BusyHosts {
 
     private void act(Table table) {
         Partition partition = table.openSplits().isEmpty() || world.chance(0.5)
-                ? world.any(table.partitions())
+                ? table.partitionOf(TopicNames.hash(world.any(cluster.traffic.topics())))
                 : table.partitionOf(world.any(table.openSplits()).children().get(0).range().first());
         NodeHost owner = cluster.nodes.get(Math.max(0, partition.owner().node()));
         long until = world.now() + world.between(SECOND, 8 * SECOND);
-        int kind = world.random.nextInt(10);
-        if (kind < 5) {
+        int kind = world.random.nextInt(20);
+        if (kind < 9) {
             world.trace(() -> "FAULT STARVE " + owner);
             starve(owner, until);
-        } else if (kind < 8) {
+        } else if (kind < 18) {
             owner.busyPercent = 100;
             world.after(until - world.now(), () -> owner.busyPercent = 0);
-        } else if (kind < 9) {
+        } else if (kind < 19) {
             ask(new OperatorRequest.Pin(partition.id(), world.chance(0.5), "operator"));
         } else {
-            ask(new OperatorRequest.SetPolicy(new Policy(0, 0, 1000, 20_000, 2).relieving(world.chance(0.8)), "operator"));
+            ask(new OperatorRequest.SetPolicy(HASTY.relieving(world.chance(0.8)), "operator"));
         }
     }
 

@@ -27,7 +27,6 @@ class ReliefSimulationTest {
                     }
                 }));
 
-        System.out.println("OUT " + commits);
         if (!Seeds.isReplay()) {
             assertThat(commits).containsOnlyKeys(REMEDIES);
         }

@@ -27,7 +27,7 @@ final class Simulation {
     /** Their lanes wake every 5 ms while a batch waits, which makes a run dearer. */
     private static final int SEEDS_PER_DIRECT_RUN = 20;
 
-    private static final int SEEDS_PER_RELIEVING_RUN = 8;
+    private static final int SEEDS_PER_RELIEVING_RUN = 16;
 
     private Simulation() {}
 
@@ -58,11 +58,12 @@ final class Simulation {
             cluster.await("the ring is dealt out", cluster::isAtRest, Cluster.RECOVERY_BOUND);
         }
         cluster.traffic.touchAll();
+        cluster.traffic.start(
+                relieves ? world.between(50 * MS, 200 * MS) : world.between(10 * MS, 2 * SECOND), world.random.nextInt(5));
         if (relieves) {
             // The policy leaves a cluster alone that has only just started.
             world.runFor(15 * SECOND);
         }
-        cluster.traffic.start(world.between(10 * MS, relieves ? 200 * MS : 2 * SECOND), world.random.nextInt(5));
         List<DirectProducer> direct = LongStream.of(Append.NO_PRODUCER, DIRECT_PRODUCER)
                 .filter(id -> seed % SEEDS_PER_DIRECT_RUN == 0)
                 .mapToObj(id -> new DirectProducer(cluster, id, id, cluster.traffic.topics()))
@@ -74,7 +75,7 @@ final class Simulation {
             // A hot node's timeout shrinks only after a long time without pauses, which a run with faults never has.
             world.runFor(12 * shape.patience().nodeTimeout().toNanos());
         }
-        Operator operator = new Operator(cluster, cluster.traffic.topics(), world.between(100 * MS, SECOND));
+        Operator operator = new Operator(cluster, cluster.traffic.topics(), world.between(100 * MS, relieves ? 4 * SECOND : SECOND));
         if (foundedAt < FormatLevel.newest()) {
             world.after(world.between(MS, 10 * SECOND), operator::raiseFormatLevel);
         }
@@ -89,10 +90,10 @@ final class Simulation {
             cluster.audit.expectCalmFrom(0);
         } else {
             cluster.wire.setWeather(background);
-            cluster.nemesis.start(world.between(150 * MS, 1500 * MS));
+            cluster.nemesis.start(world.between(150 * MS, relieves ? 5 * SECOND : 1500 * MS));
         }
         Optional<BusyHosts> busyHosts = relieves ? Optional.of(new BusyHosts(cluster)) : Optional.empty();
-        world.runFor(world.between(4 * SECOND, 20 * SECOND));
+        world.runFor(world.between((relieves ? 12 : 4) * SECOND, 20 * SECOND));
 
         busyHosts.ifPresent(BusyHosts::stop);
         operator.stop();

@@ -82,9 +82,9 @@ final class Troubles {
     /** Over all nodes, as of the last look. */
     private double allLatest;
 
-    private double allSteady;
     private int nodes;
     private int coldNodes;
+    private int risenNodes;
     private int busyNodes;
 
     Troubles(int leastLoad, TermClock time, FailureDetector failureDetector, PartitionLoads loads) {
@@ -123,7 +123,7 @@ final class Troubles {
 
     private void sumUp(TableIndex index) {
         allLatest = 0;
-        allSteady = 0;
+        risenNodes = 0;
         nodes = 0;
         coldNodes = 0;
         busyNodes = 0;
@@ -131,7 +131,7 @@ final class Troubles {
             if (member.live() && !member.draining()) {
                 SteadyLoads.OfNode load = loads.steady().of(member.incarnation(), index);
                 allLatest += load.latest();
-                allSteady += load.steady();
+                risenNodes += load.latest() > RISEN * load.steady() ? 1 : 0;
                 nodes++;
                 coldNodes += failureDetector.writableForMs(member.incarnation()) < COLD_MS ? 1 : 0;
                 busyNodes += slowNodes.strainOf(member.incarnation()).busyPercent() >= BUSY_PERCENT ? 1 : 0;
@@ -148,8 +148,8 @@ final class Troubles {
         return load >= STANDS_OUT * allLatest / Math.max(1, nodes);
     }
 
-    private boolean isInUpheaval(SteadyLoads.OfNode owner) {
-        return 2 * coldNodes > nodes || allLatest - owner.latest() > Math.max(leastLoad / 2.0, STANDS_OUT * (allSteady - owner.steady()));
+    private boolean isInUpheaval() {
+        return 2 * coldNodes > nodes || 4 * risenNodes > 3 * nodes;
     }
 
     /** Whether it has shown any sign of trouble, however briefly. */
@@ -181,7 +181,7 @@ final class Troubles {
         boolean isFelt = isBehind || (cause != null && cause != Cause.DISK);
         double carried = Math.max(load.latest(), load.steady());
         long proofMs = !standsOut(carried) ? ORDINARY_PROOF_MS : willFill ? 0 : isFelt ? PROOF_MS : LONG_PROOF_MS;
-        if (forMs < (isInUpheaval(load) ? UPHEAVAL_PROOF_MS : proofMs)) {
+        if (forMs < (isInUpheaval() ? UPHEAVAL_PROOF_MS : proofMs)) {
             return null;
         }
         String words = willFill

@@ -211,7 +211,7 @@ public final class Placement {
     }
 
     /** It is 1 for a node that is slow now. */
-    private double slownessOf(Member member) {
+    double slownessOf(Member member) {
         return isSlow(member) ? 1 : recordOf(member);
     }
 

@@ -44,8 +44,8 @@ public final class RollPolicy {
 
     private final Random random;
     private final StuckBookies stuckLately = new StuckBookies();
-    private final SlowCopies slowCopies = new SlowCopies();
-    private final Comparator<Member> slowLast = Comparator.comparing(member -> slowCopies.isShunned(member.id()));
+    private final SlowCopies slowCopies;
+    private final Comparator<Member> slowLast;
     private final StandbyChoice standby = new StandbyChoice();
     private final FullDisks fullDisks;
     private final RecentPeak slowness = new RecentPeak();
@@ -64,6 +64,8 @@ public final class RollPolicy {
     public RollPolicy(Incarnation writer, int foundingNodes, Random random) {
 
         this.writer = writer;
+        slowCopies = new SlowCopies(writer.node());
+        slowLast = Comparator.comparing(member -> slowCopies.isShunned(member.id()));
         this.leastMembers = Math.min(Ledger.COPIES, foundingNodes);
         this.random = random;
         fullDisks = new FullDisks(writer.node());

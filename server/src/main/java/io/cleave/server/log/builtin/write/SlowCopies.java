@@ -14,6 +14,9 @@ import java.util.concurrent.TimeUnit;
  * Decides which of a ledger's bookies answer, but too slowly to keep. One does no harm by itself, since the two others make each entry
  * durable. It is left as a precaution, so that a second doesn't hold the log up. Two are left at once.
  *
+ * <p>A quiet log keeps half of its rolls for when it may be given a hot partition. A writer that is listed itself
+ * leaves only listed bookies, since the copy on its own machine is the quickest when that machine's link is slow.
+ *
  * <p>A bookie is slow if two of three signs say so: it is slower than another that keeps its pace, it is slower than it has been, and the
  * lease holder lists it. A far zone shows only the first, and a log that has become busy or a writer that is slow itself only the second.
  */
@@ -33,10 +36,15 @@ final class SlowCopies {
     private final Map<Integer, Long> bestMicros = new HashMap<>();
     private final Map<Integer, Long> slowSince = new HashMap<>();
     private final Map<Integer, Long> leftAt = new HashMap<>();
+    private final int writer;
     private volatile List<Integer> listed = List.of();
     private double rollsLeft = ROLLS_IN_A_ROW;
     private long measuredAt;
     private boolean hasMeasured;
+
+    SlowCopies(int writer) {
+        this.writer = writer;
+    }
 
     /** Unlike the rest, any thread may call this. */
     void avoid(List<Integer> slowNodes) {
@@ -63,7 +71,7 @@ final class SlowCopies {
             int signs = (quickest.isPresent() && Slowness.isSlow(trip.micros(), quickest.getAsLong()) ? 1 : 0)
                     + (hasSlowed(trip) ? 1 : 0)
                     + (listed.contains(trip.node()) ? 1 : 0);
-            if (signs >= 2) {
+            if (signs >= 2 && (listed.contains(trip.node()) || !listed.contains(writer))) {
                 slow.add(trip.node());
                 slowSince.putIfAbsent(trip.node(), now);
             }
@@ -80,7 +88,7 @@ final class SlowCopies {
         boolean isBusy = ledgerBytes >= BUSY_BYTES_PER_SECOND * (ledgerAgeNanos / 1e9);
         long patience = isBusy ? BUSY_PATIENCE_NANOS : QUIET_PATIENCE_NANOS;
         boolean isDue = slowSince.size() > 1
-                ? rollsLeft >= 1
+                ? rollsLeft >= (isBusy ? 1 : ROLLS_IN_A_ROW / 2.0)
                 : rollsLeft > ROLLS_IN_A_ROW / 2.0
                         && slowSince.values().stream().anyMatch(since -> now - since >= patience);
         return isDue ? new TreeSet<>(slowSince.keySet()) : Set.of();

@@ -80,6 +80,18 @@ class SlowCopiesTest {
     }
 
     @Test
+    void aWriterThatIsListedItselfBlamesOnlyListedCopies() {
+        run(1000, node -> 1);
+        policy.slowCopies().avoid(List.of(0));
+        run(5000, node -> node <= 2 ? 100 : 1);
+        assertThat(rolls).isZero();
+
+        policy.slowCopies().avoid(List.of(0, 1, 2));
+        run(100, node -> node <= 2 ? 100 : 1);
+        assertThat(copies).doesNotContain(1, 2);
+    }
+
+    @Test
     void speedNeverBringsACopyToTheWritersOwnMachine() {
         members = machines(4);
         RollPolicy own = new RollPolicy(members.member(0).incarnation(), 3, new Random(1));
