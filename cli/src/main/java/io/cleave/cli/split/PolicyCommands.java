@@ -1,6 +1,5 @@
 package io.cleave.cli.split;
 
-import picocli.CommandLine.Parameters;
 import io.cleave.cli.terminal.Columns;
 import io.cleave.cli.terminal.Terminal;
 import io.cleave.core.coordinator.state.Overview;
@@ -13,8 +12,11 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
-@Command(name = "policy", description = "Steers how the cluster relieves slow and full nodes, and merges what has cooled.")
+@Command(
+        name = "policy",
+        description = "Steers how the cluster relieves slow and full nodes, and merges what has cooled.")
 public final class PolicyCommands {
     @Command(name = "show", description = "Shows the policy, what it has done, and why it does or doesn't act now.")
     void show(@Mixin Terminal terminal) {
@@ -74,7 +76,8 @@ public final class PolicyCommands {
     }
 
     @Command(name = "unpin", description = "Lets them change it again.")
-    void unpin(@Parameters(paramLabel = "PARTITION", description = "Its id.") long partition, @Mixin Terminal terminal) {
+    void unpin(
+            @Parameters(paramLabel = "PARTITION", description = "Its id.") long partition, @Mixin Terminal terminal) {
         terminal.show(terminal.connect().pin(partition, false), PolicyCommands::rules);
     }
 
@@ -82,7 +85,9 @@ public final class PolicyCommands {
         return limits(policy)
                 + (policy.pinned().isEmpty()
                         ? ""
-                        : policy.pinned().stream().map(String::valueOf).collect(Collectors.joining(", ", "\nPinned partitions: ", "")));
+                        : policy.pinned().stream()
+                                .map(String::valueOf)
+                                .collect(Collectors.joining(", ", "\nPinned partitions: ", "")));
     }
 
     private static String limits(PolicyView policy) {

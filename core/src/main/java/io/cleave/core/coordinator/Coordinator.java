@@ -1,6 +1,5 @@
 package io.cleave.core.coordinator;
 
-import io.cleave.core.coordinator.membership.AvoidedNodes;
 import io.cleave.core.Clock;
 import io.cleave.core.Invariant;
 import io.cleave.core.coordinator.admin.FormatUpgrade;
@@ -17,6 +16,7 @@ import io.cleave.core.coordinator.failover.HeirPlanner;
 import io.cleave.core.coordinator.failover.LogClosings;
 import io.cleave.core.coordinator.failover.OverfullHeirs;
 import io.cleave.core.coordinator.failover.SizeNotes;
+import io.cleave.core.coordinator.membership.AvoidedNodes;
 import io.cleave.core.coordinator.membership.CommitBatching;
 import io.cleave.core.coordinator.membership.DeadlinePause;
 import io.cleave.core.coordinator.membership.DiskAdmission;
@@ -185,8 +185,8 @@ public final class Coordinator {
         heat = new HeatHistory(clock, time, loads);
         latencies = new LatencyHistory(clock);
         avoided = new AvoidedNodes(time, failureDetector, loads);
-        notifier = new CommitNotifier(
-                hotNodes::shortestTimeoutMs, rebalancer::meanAppends, avoided::by, network, table);
+        notifier =
+                new CommitNotifier(hotNodes::shortestTimeoutMs, rebalancer::meanAppends, avoided::by, network, table);
         admissions = new CommitBatching(time, failureDetector, LONGEST_ADMISSION_GAP_MS);
         inheritances = new CommitBatching(time, failureDetector, LONGEST_INHERITANCE_GAP_MS);
         nodeChecks = new Pacing(time);

@@ -1,8 +1,8 @@
 package io.cleave.core.format;
 
-import io.cleave.core.metrics.Strain;
 import io.cleave.core.metrics.RoundTrip;
 import io.cleave.core.metrics.Stages;
+import io.cleave.core.metrics.Strain;
 import io.cleave.core.metrics.Timings;
 import io.cleave.core.proto.ControlProto;
 import java.util.List;

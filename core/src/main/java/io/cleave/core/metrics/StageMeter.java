@@ -1,9 +1,9 @@
 package io.cleave.core.metrics;
 
-import java.util.function.IntSupplier;
 import io.cleave.core.Clock;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /** Makes a node's {@link Timings} from the totals that it keeps anyway. It belongs to the node's thread. */
@@ -83,7 +83,8 @@ public final class StageMeter {
                 Math.max(syncs.micros(now), syncing >= HANGING_MICROS ? syncing : 0),
                 stalls.micros(now));
         reported = stages;
-        Strain strain = new Strain(busyPercent.getAsInt(), queue.recent.lastingMicros(2, now), stalls.lastingMicros(now));
+        Strain strain =
+                new Strain(busyPercent.getAsInt(), queue.recent.lastingMicros(2, now), stalls.lastingMicros(now));
         return new Timings(stages, copies, relays, strain);
     }
 

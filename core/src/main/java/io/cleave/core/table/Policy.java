@@ -17,7 +17,13 @@ import java.util.List;
  * @param pins where nothing is moved for its load. They are ascending, and need that level too
  */
 public record Policy(
-        int splitAbove, int mergeBelow, long windowMs, long cooldownMs, int atOnce, boolean relieves, List<HashRange> pins) {
+        int splitAbove,
+        int mergeBelow,
+        long windowMs,
+        long cooldownMs,
+        int atOnce,
+        boolean relieves,
+        List<HashRange> pins) {
     /** What a new cluster has. */
     public static final Policy DEFAULT = new Policy(0, 0, 10_000, 300_000, 2);
 

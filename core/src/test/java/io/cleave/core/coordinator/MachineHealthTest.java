@@ -3,15 +3,15 @@ package io.cleave.core.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.OperatorRequest;
-import io.cleave.core.table.FormatLevel;
 import io.cleave.core.metrics.NodeLatencies;
 import io.cleave.core.metrics.StageMeter;
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.table.Commit;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -24,8 +24,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MachineHealthTest {
     private final ScriptedCluster stage = new ScriptedCluster();
 
+    /** Nodes report how late they were run. They are stopped while they are silent, and between heartbeats that come late. */
     MachineHealthTest() {
-        stage.nodes.forEach(node -> node.stalls = new StageMeter(new NodeLatencies(), stage));
+        Map<ScriptedCluster.Actor, StageMeter> meters = new LinkedHashMap<>();
+        stage.nodes.forEach(node -> meters.put(node, new StageMeter(new NodeLatencies(), stage)));
+        stage.eachStep = () -> meters.forEach((node, meter) -> {
+            if (!node.silent && (node.heartbeatMs <= 200 || stage.wallMillis() % node.heartbeatMs == 0)) {
+                meter.running(stage.nanos(), stage.nanos() + 200_000_000);
+                node.timings = meter.report(List.of(), List.of());
+            }
+        });
     }
 
     @Test

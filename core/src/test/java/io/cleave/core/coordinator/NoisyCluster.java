@@ -1,8 +1,8 @@
 package io.cleave.core.coordinator;
 
-import io.cleave.core.metrics.Strain;
 import io.cleave.core.coordinator.ScriptedCluster.Actor;
 import io.cleave.core.metrics.Stages;
+import io.cleave.core.metrics.Strain;
 import io.cleave.core.metrics.Timings;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
@@ -113,6 +113,9 @@ final class NoisyCluster {
         long queue = 1000 + (long) (1e6 * backlogs[node] / stored);
         int busyPercent = (int) (100 * (backlogs[node] > 0 ? stored : rates[node]) / capacity);
         stage.nodes.get(node).timings = new Timings(
-                new Stages(0, queue, 2000 + stall, 500, stall), List.of(), List.of(), new Strain(busyPercent, queue, stall));
+                new Stages(0, queue, 2000 + stall, 500, stall),
+                List.of(),
+                List.of(),
+                new Strain(busyPercent, queue, stall));
     }
 }

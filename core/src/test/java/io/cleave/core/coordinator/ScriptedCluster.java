@@ -2,9 +2,6 @@ package io.cleave.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cleave.core.table.Policy;
-import org.jspecify.annotations.Nullable;
-import io.cleave.core.metrics.StageMeter;
 import io.cleave.core.Clock;
 import io.cleave.core.coordinator.request.Basis;
 import io.cleave.core.coordinator.request.Cut;
@@ -44,6 +41,7 @@ import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
+import io.cleave.core.table.Policy;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.TopicMemory;
@@ -95,11 +93,6 @@ final class ScriptedCluster implements Clock {
         int warnings;
         int machineBusyPercent;
         Timings timings = Timings.UNKNOWN;
-
-        /** If set, it reports how late it was run: it is stopped while it is silent, and between heartbeats that come late. */
-        @Nullable
-        StageMeter stalls;
-
         List<Integer> toldSlow = List.of();
         List<HashRange> warnedOf = List.of();
         Incarnation following = Incarnation.NONE;
@@ -156,6 +149,7 @@ final class ScriptedCluster implements Clock {
     /** Runs all that the coordinator's thread does, for a test that measures it. */
     Executor thread = Runnable::run;
 
+    Runnable eachStep = () -> {};
     long messagesSent;
     private final CoordinatorSettings settings;
     private List<Partition> indexedRing = List.of();
@@ -202,7 +196,7 @@ final class ScriptedCluster implements Clock {
         for (long end = nowMs + ms; nowMs < end; ) {
             nowMs += STEP_MS;
             thread.execute(coordinator::tick);
-            nodes.forEach(this::measure);
+            eachStep.run();
             nodes.stream()
                     .filter(node -> !node.silent && nowMs % node.heartbeatMs == 0)
                     .forEach(this::speak);
@@ -359,13 +353,6 @@ final class ScriptedCluster implements Clock {
                 .as("a node makes the same ring of the commit")
                 .isTrue();
         thread.execute(() -> coordinator.landed(decision));
-    }
-
-    private void measure(Actor node) {
-        if (node.stalls != null && !node.silent && (node.heartbeatMs <= 200 || nowMs % node.heartbeatMs == 0)) {
-            node.stalls.running(nanos(), nanos() + 200_000_000);
-            node.timings = node.stalls.report(List.of(), List.of());
-        }
     }
 
     private void speak(Actor node) {

@@ -2,11 +2,10 @@ package io.cleave.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.table.Partition;
-import io.cleave.core.table.Policy;
 import io.cleave.core.table.Phase;
+import io.cleave.core.table.Policy;
 import io.cleave.core.table.Split;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A real coordinator sheds load among the scripted nodes of a {@link NoisyCluster}. */
 class SheddingTest {
@@ -108,7 +108,9 @@ class SheddingTest {
         for (int step = 0; step < 100; step++) {
             cluster.hotRate += 3000;
             cluster.run(100);
-            assertThat(cluster.hasBacklog()).as("a backlog at %s", cluster.hotRate).isFalse();
+            assertThat(cluster.hasBacklog())
+                    .as("a backlog at %s", cluster.hotRate)
+                    .isFalse();
         }
 
         assertThat(cluster.stage.commits).anyMatch(commit -> commit.why().contains("its load is climbing"));
@@ -199,7 +201,8 @@ class SheddingTest {
     void aPacedOrHeldSplitGoesOnAsItWasWithAQuickSource(boolean held) {
         cluster.stage.copied = 0.1;
         Split.Terms terms = new Split.Terms(10, held, -1, "ada", "");
-        Split split = cluster.stage.granted(ScriptedCluster.divide(cluster.hotPartitions().get(0).id(), 2, terms));
+        Split split = cluster.stage.granted(
+                ScriptedCluster.divide(cluster.hotPartitions().get(0).id(), 2, terms));
         cluster.stolenCores[0] = 4;
         cluster.run(1000);
 
@@ -213,7 +216,8 @@ class SheddingTest {
     @Test
     void aPaceIsLiftedOnlyWhenNoOneNodeHasCaughtUpForSeconds() {
         cluster.stage.copied = 0.1;
-        Split split = cluster.stage.granted(ScriptedCluster.divide(cluster.hotPartitions().get(0).id(), 2, PACED));
+        Split split = cluster.stage.granted(
+                ScriptedCluster.divide(cluster.hotPartitions().get(0).id(), 2, PACED));
         cluster.hotRate = 90_000;
         cluster.run(4000);
         assertThat(cluster.stage.now(split).terms()).isEqualTo(PACED);
@@ -270,7 +274,9 @@ class SheddingTest {
 
         assertThat(cluster.troubledShare()).isLessThan(0.1);
         assertThat(cluster.changes()).isBetween(1L, 12L);
-        assertThat(cluster.stage.table.ringVersion() - ringBefore).as("with the machines that are emptied").isLessThanOrEqualTo(2L * seconds.size());
+        assertThat(cluster.stage.table.ringVersion() - ringBefore)
+                .as("with the machines that are emptied")
+                .isLessThanOrEqualTo(2L * seconds.size());
         assertThat(cluster.stage.commits).noneMatch(commit -> commit.why().contains("evicted"));
     }
 

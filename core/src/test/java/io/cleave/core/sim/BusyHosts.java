@@ -3,8 +3,8 @@ package io.cleave.core.sim;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 
-import io.cleave.core.ring.TopicNames;
 import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.ring.TopicNames;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Policy;
 import io.cleave.core.table.Table;
@@ -47,7 +47,8 @@ final class BusyHosts {
     private void act(Table table) {
         Partition partition = table.openSplits().isEmpty() || world.chance(0.5)
                 ? table.partitionOf(TopicNames.hash(world.any(cluster.traffic.topics())))
-                : table.partitionOf(world.any(table.openSplits()).children().get(0).range().first());
+                : table.partitionOf(
+                        world.any(table.openSplits()).children().get(0).range().first());
         NodeHost owner = cluster.nodes.get(Math.max(0, partition.owner().node()));
         long until = world.now() + world.between(SECOND, 8 * SECOND);
         int kind = world.random.nextInt(20);

@@ -61,7 +61,15 @@ public record ClusterShape(
     /** Even its tiny loads are worth moving off a slow or full owner. */
     ClusterShape relievingAnyLoad() {
         return new ClusterShape(
-                nodes, machines, coordinators, partitions, topics, gossipDelay, limits, patience.relievingAbove(1), formatLevel);
+                nodes,
+                machines,
+                coordinators,
+                partitions,
+                topics,
+                gossipDelay,
+                limits,
+                patience.relievingAbove(1),
+                formatLevel);
     }
 
     static final Duration CHECKPOINT_AGE = Duration.ofSeconds(3);

@@ -21,7 +21,9 @@ class ReliefSimulationTest {
                 150,
                 "mvn -pl core test -Dtest=ReliefSimulationTest",
                 (seed, trace) -> Simulation.run(Simulation.relieving(seed), line -> {
-                    Stream.of(REMEDIES).filter(line::contains).forEach(remedy -> commits.merge(remedy, 1, Integer::sum));
+                    Stream.of(REMEDIES)
+                            .filter(line::contains)
+                            .forEach(remedy -> commits.merge(remedy, 1, Integer::sum));
                     if (trace != null) {
                         trace.accept(line);
                     }

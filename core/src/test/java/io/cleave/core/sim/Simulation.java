@@ -3,10 +3,10 @@ package io.cleave.core.sim;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 
-import java.util.Optional;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.Append;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -59,7 +59,8 @@ final class Simulation {
         }
         cluster.traffic.touchAll();
         cluster.traffic.start(
-                relieves ? world.between(50 * MS, 200 * MS) : world.between(10 * MS, 2 * SECOND), world.random.nextInt(5));
+                relieves ? world.between(50 * MS, 200 * MS) : world.between(10 * MS, 2 * SECOND),
+                world.random.nextInt(5));
         if (relieves) {
             // The policy leaves a cluster alone that has only just started.
             world.runFor(15 * SECOND);
@@ -75,7 +76,8 @@ final class Simulation {
             // A hot node's timeout shrinks only after a long time without pauses, which a run with faults never has.
             world.runFor(12 * shape.patience().nodeTimeout().toNanos());
         }
-        Operator operator = new Operator(cluster, cluster.traffic.topics(), world.between(100 * MS, relieves ? 4 * SECOND : SECOND));
+        Operator operator = new Operator(
+                cluster, cluster.traffic.topics(), world.between(100 * MS, relieves ? 4 * SECOND : SECOND));
         if (foundedAt < FormatLevel.newest()) {
             world.after(world.between(MS, 10 * SECOND), operator::raiseFormatLevel);
         }

@@ -1,12 +1,12 @@
 package io.cleave.core.sim;
 
-import io.cleave.core.table.Policy;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
+import io.cleave.core.table.Policy;
 import io.cleave.core.table.Table;
 
 /** Checks every commit as it lands, for the rules that {@link Table#apply} can't know about or doesn't hold. */

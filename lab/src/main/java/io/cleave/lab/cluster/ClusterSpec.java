@@ -62,7 +62,8 @@ public record ClusterSpec(
     public ClusterSpec withRelief(boolean on) {
         Map<Setting, String> others = new HashMap<>(settings);
         others.compute(Setting.RELIEF_ABOVE, (setting, was) -> on ? null : "0");
-        return new ClusterSpec(nodes, machines, zones, storeMembers, coordinators, partitions, Map.copyOf(others), keys);
+        return new ClusterSpec(
+                nodes, machines, zones, storeMembers, coordinators, partitions, Map.copyOf(others), keys);
     }
 
     public ClusterSpec withMachines(int count) {

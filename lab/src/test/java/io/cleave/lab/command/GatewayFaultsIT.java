@@ -57,7 +57,9 @@ class GatewayFaultsIT {
     static void start() throws IOException {
         keys = new KeyFolder(folder.resolve("keys"));
         stage = RunningCluster.start(
-                WORKLOAD, ClusterSpec.of(WORKLOAD.cluster()).withRelief(false).securedBy(keys.path()), folder.resolve("cluster"));
+                WORKLOAD,
+                ClusterSpec.of(WORKLOAD.cluster()).withRelief(false).securedBy(keys.path()),
+                folder.resolve("cluster"));
         gateways = List.of(stage.cluster().startGateway(), stage.cluster().startGateway());
     }
 

@@ -30,7 +30,13 @@ class WorkloadsIT {
         Path report = folder.resolve("relays.json");
 
         Invocation run = Invocation.of(
-                "lab", "run", "../workloads/ci/relays.yaml", "--setting=relay.above=1", "--setting=relief.above=0", "--report", report.toString());
+                "lab",
+                "run",
+                "../workloads/ci/relays.yaml",
+                "--setting=relay.above=1",
+                "--setting=relief.above=0",
+                "--report",
+                report.toString());
 
         assertThat(run.succeeded().output()).doesNotContain("ended by itself");
         assertThat(report).content().containsPattern("\"ok\" ?: ?true");

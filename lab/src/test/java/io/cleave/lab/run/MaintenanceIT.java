@@ -89,7 +89,8 @@ class MaintenanceIT {
     }
 
     private void underLoad(Consumer<LocalCluster> maintenance) throws Exception {
-        try (RunningCluster stage = RunningCluster.start(WORKLOAD, ClusterSpec.of(WORKLOAD.cluster()).withRelief(false), folder)) {
+        try (RunningCluster stage = RunningCluster.start(
+                WORKLOAD, ClusterSpec.of(WORKLOAD.cluster()).withRelief(false), folder)) {
             // Records are read back only after the maintenance, however long that takes on this machine.
             CompletableFuture<Void> done = CompletableFuture.runAsync(() -> {
                 eventually(() -> stage.cluster().admin().status().topics()

@@ -56,7 +56,8 @@ class SlowMachinesIT {
         RunRecord record;
         LabRun run;
         String shown;
-        try (RunningCluster stage = RunningCluster.start(workload, ClusterSpec.of(workload.cluster()).withRelief(false), folder)) {
+        try (RunningCluster stage = RunningCluster.start(
+                workload, ClusterSpec.of(workload.cluster()).withRelief(false), folder)) {
             CompletableFuture<Void> over = new CompletableFuture<>();
             CompletableFuture<String> top = CompletableFuture.supplyAsync(() -> watch(stage.cluster(), over::isDone));
             run = new LabRun(workload, stage, line -> {}, folder.resolve("history"));

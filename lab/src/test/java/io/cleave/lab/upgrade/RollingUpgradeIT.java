@@ -42,7 +42,8 @@ class RollingUpgradeIT {
         nextVersion = NextVersion.buildIn(folder.resolve("next"));
         cluster = LocalCluster.start(
                 folder.resolve("cluster"),
-                ClusterSpec.ofNodes(4).withRelief(true)
+                ClusterSpec.ofNodes(4)
+                        .withRelief(true)
                         .withMachines(4)
                         .withStoreMembers(1)
                         .withCoordinators(2)

@@ -1,11 +1,11 @@
 package io.cleave.server.admin;
 
-import io.cleave.server.admin.api.PolicyView;
 import io.cleave.core.coordinator.request.OperatorAnswer;
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.server.admin.api.AdminException;
 import io.cleave.server.admin.api.GroupListView;
 import io.cleave.server.admin.api.Http;
+import io.cleave.server.admin.api.PolicyView;
 import io.cleave.server.admin.api.StatusView;
 import io.cleave.server.admin.http.Authorizer;
 import io.cleave.server.admin.http.Console;

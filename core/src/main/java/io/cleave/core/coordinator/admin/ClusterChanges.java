@@ -1,14 +1,13 @@
 package io.cleave.core.coordinator.admin;
 
-import java.util.ArrayList;
-import io.cleave.core.ring.HashRanges;
-import io.cleave.core.ring.HashRange;
 import io.cleave.core.coordinator.request.OperatorAnswer;
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.coordinator.request.PolicyVerdict;
 import io.cleave.core.coordinator.request.RefusedException;
 import io.cleave.core.coordinator.state.CommitDraft;
 import io.cleave.core.coordinator.state.SplitEdits;
+import io.cleave.core.ring.HashRange;
+import io.cleave.core.ring.HashRanges;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Member;
@@ -18,6 +17,7 @@ import io.cleave.core.table.Retention;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -137,7 +137,8 @@ final class ClusterChanges {
         }
         if (!policy.equals(table.policy())) {
             draft.add(new Change.PutPolicy(policy));
-            draft.because("partition " + request.partition() + (request.pinned() ? " is pinned" : " is no longer pinned"));
+            draft.because(
+                    "partition " + request.partition() + (request.pinned() ? " is pinned" : " is no longer pinned"));
         }
         return new OperatorAnswer.OfPolicy(policy);
     }
@@ -166,7 +167,9 @@ final class ClusterChanges {
                                     .formatted(
                                             PolicyVerdict.rate(policy.splitAbove()),
                                             PolicyVerdict.rate(policy.mergeBelow()))
-                            : policy.relievesAt(table.formatLevel()) ? "the policy is on, without a limit" : "the policy is off");
+                            : policy.relievesAt(table.formatLevel())
+                                    ? "the policy is on, without a limit"
+                                    : "the policy is off");
         }
         return new OperatorAnswer.OfPolicy(policy);
     }

@@ -1,6 +1,5 @@
 package io.cleave.core.coordinator.admin;
 
-import io.cleave.core.table.Policy;
 import io.cleave.core.Units;
 import io.cleave.core.coordinator.expiry.KeepingMemory;
 import io.cleave.core.coordinator.membership.FailureDetector;
@@ -26,6 +25,7 @@ import io.cleave.core.table.Commit;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.PastOrders;
 import io.cleave.core.table.Phase;
+import io.cleave.core.table.Policy;
 import io.cleave.core.table.Retention;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
@@ -338,8 +338,8 @@ public final class PendingRequests {
     private Optional<Surveyed> surveyFor(OperatorRequest.Start request, Partition parent, TableIndex index) {
         if (request instanceof OperatorRequest.Move && request.who().equals(Policy.NAME)) {
             Control.PartitionLoad known = loads.of(parent);
-            return Optional.of(
-                    new Surveyed(0, List.of(new Control.Slice(parent.range(), known.topics(), known.load())), List.of()));
+            return Optional.of(new Surveyed(
+                    0, List.of(new Control.Slice(parent.range(), known.topics(), known.load())), List.of()));
         }
         return surveys.of(parent, index);
     }

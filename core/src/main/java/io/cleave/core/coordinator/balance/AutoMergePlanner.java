@@ -1,28 +1,28 @@
 package io.cleave.core.coordinator.balance;
 
-import io.cleave.core.table.Child;
 import io.cleave.core.coordinator.membership.SlowNodes;
-import java.util.stream.Stream;
-import java.util.TreeSet;
-import java.util.SortedSet;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.coordinator.request.PolicyVerdict;
 import io.cleave.core.coordinator.state.PartitionLoads;
 import io.cleave.core.coordinator.state.TableIndex;
 import io.cleave.core.coordinator.state.TermClock;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.table.Child;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Policy;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * The half of the policy that merges. It only undoes splits: it never joins parts of two of the ranges that the ring
@@ -88,8 +88,12 @@ final class AutoMergePlanner {
         for (long cut : policy.hasLimits() ? allCuts(table) : ownCuts) {
             Partition lower = table.partitionOf(cut - 1);
             Partition upper = table.partitionOf(cut);
-            if (!lower.equals(upper) && seededRange(lower.range().first(), table) == seededRange(upper.range().last(), table)) {
-                boolean cold = isCold(lower, upper, table) && !policy.isPinned(lower.range()) && !policy.isPinned(upper.range());
+            if (!lower.equals(upper)
+                    && seededRange(lower.range().first(), table)
+                            == seededRange(upper.range().last(), table)) {
+                boolean cold = isCold(lower, upper, table)
+                        && !policy.isPinned(lower.range())
+                        && !policy.isPinned(upper.range());
                 // A merge is never urgent, so any warmth starts the wait again.
                 streaks.add(lower, cold ? passedMs : -streaks.of(lower), timeoutMs(lower, table));
                 if (cold && !taken.contains(lower.id()) && index.isFree(lower) && index.isFree(upper)) {
@@ -117,16 +121,24 @@ final class AutoMergePlanner {
             ownCuts.addAll(cutsOf(split));
             noteRegret(split, table);
         }
-        List<Long> coming = table.openSplits().stream().flatMap(split -> cutsOf(split).stream()).toList();
+        List<Long> coming = table.openSplits().stream()
+                .flatMap(split -> cutsOf(split).stream())
+                .toList();
         ownCuts.removeIf(cut -> table.partitionOf(cut).range().first() != cut && !coming.contains(cut));
     }
 
     private static List<Long> cutsOf(Split split) {
-        return split.children().stream().skip(1).map(child -> child.range().first()).toList();
+        return split.children().stream()
+                .skip(1)
+                .map(child -> child.range().first())
+                .toList();
     }
 
     private static List<Long> allCuts(Table table) {
-        return table.partitions().stream().skip(1).map(partition -> partition.range().first()).toList();
+        return table.partitions().stream()
+                .skip(1)
+                .map(partition -> partition.range().first())
+                .toList();
     }
 
     private boolean isCold(Partition lower, Partition upper, Table table) {
@@ -137,9 +149,11 @@ final class AutoMergePlanner {
                 .distinct()
                 .mapToInt(owner -> slowNodes.strainOf(owner).busyPercent())
                 .sum();
-        // What was cut for its bytes or its waits shows in no CPU, so the pair must also be lighter than what was too much.
+        // What was cut for its bytes or its waits shows in no CPU, so the pair must also be lighter than what was too
+        // much.
         double tooMuch = splitAt.getOrDefault(seededRange(upper.range().first(), table), Double.MAX_VALUE);
-        return heatOf(lower, upper) < leastLoad || (busyPercent <= MOST_BUSY_PERCENT && heatOf(lower, upper) < LIGHTER * tooMuch);
+        return heatOf(lower, upper) < leastLoad
+                || (busyPercent <= MOST_BUSY_PERCENT && heatOf(lower, upper) < LIGHTER * tooMuch);
     }
 
     /** Heat that comes and goes would be split and merged for ever, so each regretted merge doubles the next wait. */
@@ -147,7 +161,8 @@ final class AutoMergePlanner {
         int range = seededRange(split.children().get(0).range().first(), table);
         Past past = pasts.get(range);
         if (split.kind() == Split.Kind.SPLIT) {
-            splitAt.put(range, split.children().stream().mapToDouble(Child::load).sum());
+            splitAt.put(
+                    range, split.children().stream().mapToDouble(Child::load).sum());
         }
         if (split.kind() == Split.Kind.MERGE) {
             pasts.put(range, new Past(time.now(), past == null ? 0 : past.regrets()));
@@ -166,7 +181,8 @@ final class AutoMergePlanner {
             return PolicyVerdict.nothing("%s, but have been cold for only %d s of %d"
                     .formatted(pair, streaks.of(lower) / 1000, timeoutMs / 1000));
         }
-        double lowerLessSteadyBy = slowNodes.slowShareOf(lower.owner().node()) - slowNodes.slowShareOf(upper.owner().node());
+        double lowerLessSteadyBy = slowNodes.slowShareOf(lower.owner().node())
+                - slowNodes.slowShareOf(upper.owner().node());
         boolean lowerMoves = Math.abs(lowerLessSteadyBy) >= TELLING_SLOW_SHARE
                 ? lowerLessSteadyBy > 0
                 : loads.of(lower).topics() < loads.of(upper).topics();
@@ -183,7 +199,8 @@ final class AutoMergePlanner {
 
     private long timeoutMs(Partition partition, Table table) {
         Past past = pasts.get(seededRange(partition.range().first(), table));
-        return table.policy().cooldownMs() / (table.policy().hasLimits() ? 1 : SOONER) << (past == null ? 0 : past.regrets());
+        return table.policy().cooldownMs() / (table.policy().hasLimits() ? 1 : SOONER)
+                << (past == null ? 0 : past.regrets());
     }
 
     private static int seededRange(long hash, Table table) {

@@ -1,6 +1,5 @@
 package io.cleave.core.coordinator.balance;
 
-import java.util.stream.Stream;
 import io.cleave.core.coordinator.membership.FailureDetector;
 import io.cleave.core.coordinator.membership.Placement;
 import io.cleave.core.coordinator.request.Cut;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,7 +72,11 @@ final class LoadShedder {
      * @param pass of the parent of an open split, which can't be in a second one. It changes owner as in a failover
      * @param lacksRoom whether writers wait, and no node could take their load
      */
-    record Relief(String why, @Nullable OperatorRequest request, @Nullable Move pass, boolean lacksRoom) {
+    record Relief(
+            String why,
+            @Nullable OperatorRequest request,
+            @Nullable Move pass,
+            boolean lacksRoom) {
         static Relief none(String why) {
             return new Relief(why, null, null, false);
         }
@@ -96,7 +100,11 @@ final class LoadShedder {
     private long lookedAt;
 
     LoadShedder(
-            int leastLoad, TermClock time, FailureDetector failureDetector, PartitionLoads loads, OverloadedNodes overloaded) {
+            int leastLoad,
+            TermClock time,
+            FailureDetector failureDetector,
+            PartitionLoads loads,
+            OverloadedNodes overloaded) {
         this.leastLoad = leastLoad;
         this.time = time;
         this.failureDetector = failureDetector;
@@ -135,10 +143,12 @@ final class LoadShedder {
                 split.moving().forEach(child -> {
                     double moved = loads.plannedFor(split, child).total();
                     Stream.of(split.source(), child.destination())
-                            .filter(party -> MOST_PARTS * moved >= loads.steady().of(party, index).latest())
+                            .filter(party -> MOST_PARTS * moved
+                                    >= loads.steady().of(party, index).latest())
                             .forEach(party -> changedAt.put(party, time.now()));
                 });
-                chases.computeIfPresent(split.children().get(0).range(), (range, was) -> new Chase(time.now(), was.moves()));
+                chases.computeIfPresent(
+                        split.children().get(0).range(), (range, was) -> new Chase(time.now(), was.moves()));
             }
         }
         changedAt.values().removeIf(at -> time.since(at) >= SETTLE_MS);
@@ -147,20 +157,24 @@ final class LoadShedder {
 
     /** Whether an operator keeps it from its cutover. */
     private static boolean isLingering(Split split) {
-        return split.phase() == Phase.INTENT && (split.terms().held() || split.terms().topicsPerSecond() > 0);
+        return split.phase() == Phase.INTENT
+                && (split.terms().held() || split.terms().topicsPerSecond() > 0);
     }
 
     private Partition busiestOf(Member owner, TableIndex index) {
         Policy policy = index.table().policy();
         return index.ownedBy(owner.incarnation()).stream()
-                .max(Comparator.comparing((Partition each) -> !policy.isPinned(each.range()) && loadOf(each) >= leastLoad)
+                .max(Comparator.comparing(
+                                (Partition each) -> !policy.isPinned(each.range()) && loadOf(each) >= leastLoad)
                         .thenComparingDouble(this::loadOf))
                 .orElseThrow();
     }
 
     /** An owner that has stalled reports little. */
     private double loadOf(Partition partition) {
-        return Math.max(loads.totalOf(partition), Math.min(2 * loads.totalOf(partition), loads.steady().of(partition)));
+        return Math.max(
+                loads.totalOf(partition),
+                Math.min(2 * loads.totalOf(partition), loads.steady().of(partition)));
     }
 
     private boolean isWorthAMove(Partition partition, double share) {
@@ -181,12 +195,14 @@ final class LoadShedder {
             this.isResting = isResting;
             placement = new Placement(index, failureDetector, loads);
             takers = new ArrayList<>(placement.lightestFirst());
-            takers.removeIf(node -> troubles.isSuspect(node) || placement.isSlow(node) || failureDetector.isRetiring(node));
+            takers.removeIf(
+                    node -> troubles.isSuspect(node) || placement.isSlow(node) || failureDetector.isRetiring(node));
         }
 
         Relief relieve(Trouble trouble, Partition busiest) {
             String facts = "node %d has partition %d with %s, and %s"
-                    .formatted(trouble.owner().id(), busiest.id(), PolicyVerdict.rate(loadOf(busiest)), trouble.words());
+                    .formatted(
+                            trouble.owner().id(), busiest.id(), PolicyVerdict.rate(loadOf(busiest)), trouble.words());
             if (troubles.isBeyondHelp(trouble)) {
                 return noRoom(trouble, facts);
             }
@@ -207,9 +223,14 @@ final class LoadShedder {
                 return Relief.none(facts + ", but so much has been moved lately that it must wait");
             }
             Chase chase = chases.get(busiest.range());
-            // A host takes the CPU whatever its guest has to do, so that must happen twice in a row to blame the partition.
-            boolean isChased = chase != null && time.since(chase.at()) < chase.lastsMs() && (chase.moves() > 1 || !trouble.lacksCpu());
-            if (isChased && trouble.ways() == 1 && loadOf(busiest) < (double) Troubles.TIMES_THE_LEAST_TO_FILL * leastLoad) {
+            // A host takes the CPU whatever its guest has to do, so that must happen twice in a row to blame the
+            // partition.
+            boolean isChased = chase != null
+                    && time.since(chase.at()) < chase.lastsMs()
+                    && (chase.moves() > 1 || !trouble.lacksCpu());
+            if (isChased
+                    && trouble.ways() == 1
+                    && loadOf(busiest) < (double) Troubles.TIMES_THE_LEAST_TO_FILL * leastLoad) {
                 return Relief.none(facts + ", but that has just been moved in vain");
             }
             // With as much again beside it, a partition is a fair share to give away.
@@ -237,14 +258,20 @@ final class LoadShedder {
             }
             takers.remove(able.get(0));
             chase(partition);
-            return act(trouble, facts + ", so that is moved", new OperatorRequest.Move(partition.id(), List.of(), TERMS, false), null);
+            return act(
+                    trouble,
+                    facts + ", so that is moved",
+                    new OperatorRequest.Move(partition.id(), List.of(), TERMS, false),
+                    null);
         }
 
         private Relief divide(Trouble trouble, Partition partition, String facts) {
             PartitionLoad load = loads.of(partition);
-            if (load.topics() <= 1 || load.busiest().total() > ONE_TOPIC * load.load().total()) {
+            if (load.topics() <= 1
+                    || load.busiest().total() > ONE_TOPIC * load.load().total()) {
                 overloaded.relieveNow(trouble.owner().incarnation());
-                return Relief.none("%s, but no cut can divide topic %s".formatted(facts, load.busiest().name()));
+                return Relief.none("%s, but no cut can divide topic %s"
+                        .formatted(facts, load.busiest().name()));
             }
             for (int ways = Math.max(2, trouble.ways()); ways > 1; ways--) {
                 List<Member> able = takersOf(trouble, loadOf(partition) / ways, loads.heapBytesOf(partition) / ways);
@@ -265,19 +292,22 @@ final class LoadShedder {
             if (!isLingering(open) || open.kind() == Split.Kind.MERGE || open.parent() != parent.id()) {
                 return Relief.none("%s, but that is part of %s".formatted(facts, name));
             }
-            Optional<Member> taker = movesWhole && parent.isSettled() ? takerOfParent(trouble, parent, open) : Optional.empty();
+            Optional<Member> taker =
+                    movesWhole && parent.isSettled() ? takerOfParent(trouble, parent, open) : Optional.empty();
             if (taker.isPresent()) {
                 takers.remove(taker.get());
                 changedAt.put(taker.get().incarnation(), time.now());
                 chase(parent);
-                String remedy = "%s, so that passes to node %d, where %s goes on".formatted(facts, taker.get().id(), name);
+                String remedy = "%s, so that passes to node %d, where %s goes on"
+                        .formatted(facts, taker.get().id(), name);
                 return act(trouble, remedy, null, new Move(parent, taker.get()));
             }
             if (!open.terms().held() && trouble.isBehind() && trouble.forMs() >= PACE_KEPT_MS) {
                 String remedy = "%s, so the pace of %s is lifted".formatted(facts, name);
                 return act(trouble, remedy, new OperatorRequest.SetPace(open.id(), 0, Policy.NAME), null);
             }
-            return Relief.none("%s, but that waits for %s, which is %s".formatted(facts, name, open.terms().held() ? "held" : "paced"));
+            return Relief.none("%s, but that waits for %s, which is %s"
+                    .formatted(facts, name, open.terms().held() ? "held" : "paced"));
         }
 
         /** Its writers wait until the new owner has read the log, so that must have followed it, unless it is short. */
@@ -285,16 +315,20 @@ final class LoadShedder {
             long topics = index.ownedBy(parent.owner()).stream()
                     .mapToLong(each -> loads.of(each).topics())
                     .sum();
-            Predicate<Member> follows = node -> failureDetector.followedBy(node.incarnation()).equals(parent.owner());
+            Predicate<Member> follows =
+                    node -> failureDetector.followedBy(node.incarnation()).equals(parent.owner());
             return takersOf(trouble, loadOf(parent), loads.heapBytesOf(parent)).stream()
-                    .filter(node -> open.moving().stream().noneMatch(child -> child.destination().node() == node.id()))
+                    .filter(node -> open.moving().stream()
+                            .noneMatch(child -> child.destination().node() == node.id()))
                     .filter(node -> topics < FEW_TOPICS || follows.test(node))
-                    .min(Comparator.comparing((Member node) -> !follows.test(node)).thenComparing(placement::isUnsteady));
+                    .min(Comparator.comparing((Member node) -> !follows.test(node))
+                            .thenComparing(placement::isUnsteady));
         }
 
         /** Those that would then have less than a full owner has now, or not much more than a slow one. */
         private List<Member> takersOf(Trouble trouble, double load, long heapBytes) {
-            double most = (trouble.ways() > 1 ? 0.9 : 1.5) * Math.max(trouble.load(), placement.weightOf(trouble.owner()));
+            double most =
+                    (trouble.ways() > 1 ? 0.9 : 1.5) * Math.max(trouble.load(), placement.weightOf(trouble.owner()));
             return takers.stream()
                     .filter(node -> placement.weightOf(node) + load < most && placement.hasRoom(node, heapBytes))
                     .toList();
@@ -305,7 +339,8 @@ final class LoadShedder {
         }
 
         private void chase(Partition partition) {
-            chases.merge(partition.range(), new Chase(time.now(), 1), (was, next) -> new Chase(next.at(), was.moves() + 1));
+            chases.merge(
+                    partition.range(), new Chase(time.now(), 1), (was, next) -> new Chase(next.at(), was.moves() + 1));
         }
 
         private Relief act(Trouble trouble, String why, @Nullable OperatorRequest request, @Nullable Move pass) {

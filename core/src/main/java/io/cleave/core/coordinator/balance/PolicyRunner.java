@@ -1,14 +1,5 @@
 package io.cleave.core.coordinator.balance;
 
-import io.cleave.core.coordinator.state.CommitDraft;
-import io.cleave.core.table.Incarnation;
-import io.cleave.core.table.Partition;
-import io.cleave.core.table.Split;
-import io.cleave.core.table.Phase;
-import java.util.Objects;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.Queue;
 import io.cleave.core.Clock;
 import io.cleave.core.coordinator.admin.PendingRequests;
 import io.cleave.core.coordinator.membership.FailureDetector;
@@ -16,22 +7,30 @@ import io.cleave.core.coordinator.request.Basis;
 import io.cleave.core.coordinator.request.OperatorAnswer;
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.coordinator.request.PolicyVerdict;
+import io.cleave.core.coordinator.state.CommitDraft;
 import io.cleave.core.coordinator.state.CoordinatorSettings;
 import io.cleave.core.coordinator.state.Overview;
 import io.cleave.core.coordinator.state.PartitionLoads;
 import io.cleave.core.coordinator.state.SplitEdits;
 import io.cleave.core.coordinator.state.TableIndex;
 import io.cleave.core.coordinator.state.TermClock;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Partition;
+import io.cleave.core.table.Phase;
 import io.cleave.core.table.Policy;
+import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out the table's {@link Policy}. It asks for splits, moves and merges just as an operator does, so they are planned,
@@ -92,7 +91,10 @@ public final class PolicyRunner {
         Table table = index.table();
         if (time.since(shedAt) >= SHED_EVERY_MS) {
             shedAt = time.now();
-            shed(settings.relievesIn(table) ? shedder.look(index, partition -> isResting(partition, table)) : List.of());
+            shed(
+                    settings.relievesIn(table)
+                            ? shedder.look(index, partition -> isResting(partition, table))
+                            : List.of());
         }
         long passedMs = time.since(lookedAt);
         if (passedMs < LOOK_EVERY_MS) {
@@ -103,9 +105,10 @@ public final class PolicyRunner {
         boolean hasLimits = table.policy().hasLimits();
         if (!hasLimits && !settings.relievesIn(table)) {
             if (table.policy().relieves()) {
-                reasons.add(settings.relieveAbove() == 0
-                        ? "no owner is relieved, because relief.above is 0 on the lease holder"
-                        : "no owner is relieved before format level 8; run 'cleave format raise'");
+                reasons.add(
+                        settings.relieveAbove() == 0
+                                ? "no owner is relieved, because relief.above is 0 on the lease holder"
+                                : "no owner is relieved before format level 8; run 'cleave format raise'");
             }
         } else if (failureDetector.inGrace() || !table.evicted().isEmpty()) {
             reasons.add("only relieving owners while nodes are failing or coming back");
@@ -146,7 +149,8 @@ public final class PolicyRunner {
     }
 
     public Overview.Reasoning reasoning() {
-        return new Overview.Reasoning(Stream.concat(shedding.stream(), reasons.stream()).toList(), List.copyOf(deeds));
+        return new Overview.Reasoning(
+                Stream.concat(shedding.stream(), reasons.stream()).toList(), List.copyOf(deeds));
     }
 
     /** What no move can mend, in plain words, once it has lasted. */
@@ -174,7 +178,8 @@ public final class PolicyRunner {
                 awaited.add(partition);
                 requests.add(request, Basis.PRESENT, relief.why(), answer -> {
                     awaited.remove(partition);
-                    if (answer instanceof OperatorAnswer.OfSplit granted && granted.split().isPolicys()) {
+                    if (answer instanceof OperatorAnswer.OfSplit granted
+                            && granted.split().isPolicys()) {
                         cold.noteStarted(granted.split());
                     }
                     remember(relief.why(), answer);
@@ -190,7 +195,8 @@ public final class PolicyRunner {
                         .anyMatch(split -> split.parent() == partition.id()
                                 && split.isPolicys()
                                 && split.phase() == Phase.ABORTED
-                                && clock.wallMillis() - split.timeline().endedAtMs() < table.policy().cooldownMs());
+                                && clock.wallMillis() - split.timeline().endedAtMs()
+                                        < table.policy().cooldownMs());
     }
 
     private List<String> act(List<PolicyVerdict> verdicts, TableIndex index) {
@@ -218,9 +224,7 @@ public final class PolicyRunner {
             return "%s in %d s, since the last attempt hasn't gone through"
                     .formatted(verdict.why(), (policy.cooldownMs() - time.since(lastAsked)) / 1000);
         }
-        long open = index.openSplits().stream()
-                .filter(Split::isPolicys)
-                .count();
+        long open = index.openSplits().stream().filter(Split::isPolicys).count();
         if (open + unanswered >= policy.atOnce()) {
             return "%s next: at most %d changes are open at once".formatted(verdict.why(), policy.atOnce());
         }

@@ -1,6 +1,5 @@
 package io.cleave.core.coordinator.balance;
 
-import java.util.stream.Collectors;
 import io.cleave.core.coordinator.membership.FailureDetector;
 import io.cleave.core.coordinator.membership.Placement;
 import io.cleave.core.coordinator.state.CommitDraft;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -107,7 +107,10 @@ public final class Rebalancer {
                 sharing.stream().map(Member::incarnation).toList();
         Placement placement = new Placement(index, failureDetector, loads);
         unsteady = settings.relievesIn(index.table())
-                ? sharing.stream().filter(placement::isUnsteady).map(Member::incarnation).collect(Collectors.toSet())
+                ? sharing.stream()
+                        .filter(placement::isUnsteady)
+                        .map(Member::incarnation)
+                        .collect(Collectors.toSet())
                 : Set.of();
         share = index.table().partitions().size() / Math.max(1, destinations.size());
         machinesAreBusy = destinations.stream()
@@ -223,7 +226,12 @@ public final class Rebalancer {
                 .filter(node -> failureDetector.isFit(node.incarnation()) && !failureDetector.isRetiring(node))
                 .toList();
         MovePlanner planner = new MovePlanner(
-                fit, evenness, index, new Placement(index, failureDetector, loads), loads, partition -> mayMove(partition, index.table()));
+                fit,
+                evenness,
+                index,
+                new Placement(index, failureDetector, loads),
+                loads,
+                partition -> mayMove(partition, index.table()));
         List<Move> moves = new ArrayList<>();
         for (Member to :
                 planner.free().filter(node -> wantsFilling(node, index)).toList()) {
@@ -277,11 +285,15 @@ public final class Rebalancer {
     }
 
     private boolean mayTake(Incarnation node, Table table) {
-        return failureDetector.writableForMs(node) >= fillAfterMs && !wasEmptiedOnPurpose(node, table) && !unsteady.contains(node);
+        return failureDetector.writableForMs(node) >= fillAfterMs
+                && !wasEmptiedOnPurpose(node, table)
+                && !unsteady.contains(node);
     }
 
     private boolean mayMove(Partition partition, Table table) {
-        double hot = Math.max((double) Troubles.TIMES_THE_LEAST_TO_FILL * settings.relieveAbove(), HOT_TIMES_THE_MEAN * meanAppends());
+        double hot = Math.max(
+                (double) Troubles.TIMES_THE_LEAST_TO_FILL * settings.relieveAbove(),
+                HOT_TIMES_THE_MEAN * meanAppends());
         return overloaded.mayMove(partition) && !(settings.relievesIn(table) && loads.rateOf(partition) > hot);
     }
 

@@ -108,7 +108,8 @@ final class Troubles {
             }
             SteadyLoads.OfNode load = loads.steady().of(owner.incarnation(), index);
             if (Math.max(load.latest(), load.steady()) >= leastLoad) {
-                Watch watch = next.computeIfAbsent(owner.incarnation(), self -> watches.getOrDefault(self, new Watch()));
+                Watch watch =
+                        next.computeIfAbsent(owner.incarnation(), self -> watches.getOrDefault(self, new Watch()));
                 watch.climb.add(load.latest(), time.now());
                 Trouble trouble = judge(owner, watch, load, node.stages(), waits.usual());
                 if (trouble != null) {
@@ -188,7 +189,9 @@ final class Troubles {
                 ? "its load is climbing, with %d%% of its CPU in use".formatted(busy)
                 : isBehind
                         ? "its appends queue for " + strain.queueMicros() / 1000 + " ms"
-                        : cause != null && busy < BUSY_PERCENT ? cause.words() : "%d%% of its CPU is in use".formatted(busy);
+                        : cause != null && busy < BUSY_PERCENT
+                                ? cause.words()
+                                : "%d%% of its CPU is in use".formatted(busy);
         boolean isItsLoad = willFill || busy >= BUSY_PERCENT || (isBehind && load.latest() > RISEN * load.steady());
         int needed = (int) Math.ceil(busy * watch.climb.factorAfter(PLANNED_FOR_MS) / AIM_PERCENT);
         int least = !isBehind ? 2 : load.latest() > SOARED * load.steady() ? MOST_WAYS : WAYS_IF_BEHIND;

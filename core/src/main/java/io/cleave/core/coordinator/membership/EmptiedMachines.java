@@ -106,17 +106,19 @@ public final class EmptiedMachines {
                 .collect(Collectors.toMap(Culprit::machine, Culprit::waitMicros, Math::max));
         machines.keySet().forEach(machine -> note(historyOf(machine), waitMicros.containsKey(machine), passedMs));
         emptied.keySet().removeIf(machine -> !machines.containsKey(machine) || hasRecovered(historyOf(machine)));
-        if (settings.relieveAbove() == 0
-                || !index.table().policy().relieves()
-                || machines.size() < LEAST_MACHINES) {
+        if (settings.relieveAbove() == 0 || !index.table().policy().relieves() || machines.size() < LEAST_MACHINES) {
             emptied.clear();
             return;
         }
         long waitMs = Math.min(
-                LONGEST_WAIT_MS, Math.max(SHORTEST_WAIT_MS, WAIT_MS_PER_SQUARED_MACHINE * machines.size() * machines.size()));
+                LONGEST_WAIT_MS,
+                Math.max(SHORTEST_WAIT_MS, WAIT_MS_PER_SQUARED_MACHINE * machines.size() * machines.size()));
         machines.forEach((machine, nodes) -> {
             long slowMs = historyOf(machine).slowMs;
-            if (slowMs >= waitMs && waitMicros.containsKey(machine) && !emptied.containsKey(machine) && !historyOf(machine).isExcused) {
+            if (slowMs >= waitMs
+                    && waitMicros.containsKey(machine)
+                    && !emptied.containsKey(machine)
+                    && !historyOf(machine).isExcused) {
                 double load = ownedBy(nodes, index).mapToDouble(loads::totalOf).sum();
                 boolean matters = (load >= settings.relieveAbove() && settings.relievesIn(index.table()))
                         || (slowMs >= QUIET_WAIT_MS && waitMicros.getOrDefault(machine, 0L) >= VERY_SLOW_MICROS);
@@ -159,7 +161,8 @@ public final class EmptiedMachines {
 
     /** A machine with over twice the others' load may be slow for that reason. */
     private boolean othersHaveRoomFor(List<Member> nodes, TableIndex index, PartitionLoads loads) {
-        List<Member> live = index.table().members().stream().filter(Member::live).toList();
+        List<Member> live =
+                index.table().members().stream().filter(Member::live).toList();
         int others = live.size() - nodes.size();
         double own = ownedBy(nodes, index).mapToDouble(loads::weightOf).sum();
         double all = ownedBy(live, index).mapToDouble(loads::weightOf).sum();

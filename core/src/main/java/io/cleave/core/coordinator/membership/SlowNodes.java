@@ -1,11 +1,10 @@
 package io.cleave.core.coordinator.membership;
 
-import io.cleave.core.metrics.Strain;
-import java.util.Optional;
 import io.cleave.core.coordinator.state.TermClock;
 import io.cleave.core.metrics.ClusterWaits;
 import io.cleave.core.metrics.ClusterWaits.Cause;
 import io.cleave.core.metrics.ClusterWaits.Culprit;
+import io.cleave.core.metrics.Strain;
 import io.cleave.core.metrics.Timings;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.table.Incarnation;
@@ -19,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;

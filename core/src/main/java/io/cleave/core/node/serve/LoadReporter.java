@@ -168,7 +168,9 @@ public final class LoadReporter {
     private boolean isSurging(long nowNanos) {
         return state.partitions().stream()
                 .anyMatch(local -> local.meter.soFar(nowNanos).total()
-                        > Math.max(LEAST_SURGE, SURGE_FACTOR * local.meter.lastReported().total()));
+                        > Math.max(
+                                LEAST_SURGE,
+                                SURGE_FACTOR * local.meter.lastReported().total()));
     }
 
     /** The policy must hear of a sharp rise while there is still time to split ahead of it. */
