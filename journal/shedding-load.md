@@ -1,32 +1,59 @@
-# Shedding load by waits
+# Relieving slow and full owners
 
-**This is a beginning, and it is off.** `-Dcleave.shedding=true` on the coordinators turns it on.
+[The manual](../docs/concepts/relief.md) has the rules. This page has why they are so.
 
 ## The problem
 
-At full size the hot owner's host took 3 of its 8 cores, and Cleave did nothing for 19 s while 139 cores were idle. The policy needs a limit that an operator must guess, and the rule for slow machines waits for 30 s and leaves a hot one alone.
+At full size the hot owner's host took 3 of its 8 cores, and Cleave did nothing for 19 s while 139 cores were idle. The policy needed a limit that an operator had to guess, and the rule for slow machines waited for 30 s and left a hot one alone.
 
-## The rule
+## The first attempt
 
-`LoadShedder` goes by [what the nodes measure](slow-machines.md), and asks for changes as an operator would. `cleave policy` lists each with its reason.
+It went by [what the nodes measure](slow-machines.md), behind a switch: an owner whose appends queued was split four ways, and a slow one with three times the mean load was moved whole. With the new hand-over it took `kestrel`'s worst second
+from 13,566 ms to 416, in one run on other machines. That run and the first of `unasked` showed what was wrong with it.
 
-| an owner is | if, for 200 ms | its busiest partition is |
+| seen | why | now |
 | --- | --- | --- |
-| full | its appends queue for over two log writes and 15 ms, and for twice as long as the median node's | split up to four ways, and again 1.5 s later if the queue stays |
-| slow | it is named for its CPU or its network, and has three times the mean load | moved whole, or split if it was moved in the last 5 s |
-| either, during a paced split | | hurried: the pace is lifted |
+| 44 moves and 4 splits while the cluster started, and the hot range in seven pieces before the clock began | Cold code and a first burst look like overload. | While most nodes are new, or all loads have risen, trouble must last 3 s. |
+| Without three slow load machines, each second over 100 ms was one piece's machine turning slow. | Every piece is one more chance to meet a slow machine. | A slow machine's partition moves whole, and pieces are merged after 15 s of ease. |
+| In `unasked` the first split came 4 s into the climb. | A full owner's backlog lies in its sockets, and loads were reported once a second. | Nodes report their CPU, and a sharp rise at once. |
+| The rebalancer filled the slowest machines, which were then evicted again and again. | Their nodes were the emptiest. | It fills no node that has lately been slow, and leaves hot partitions alone. |
+| Six machines were slow for 90% of the run, and kept their ordinary partitions. | Their heartbeats were on time. | `EmptiedMachines` goes by the measured waits. |
+| Logs left their copies 1,800 times, mostly two at once. | Probably a slow writer, whose own machine's copy was the quickest. That wasn't proved. | A writer that is slow itself leaves only copies that others find slow too. |
 
-It makes eight changes in a row at most, and then one every 2 s. It stops, and says so, if the median node's appends queue for 100 ms, or no quick node has room.
+## Choices
 
-The proposal was not to tell slow from full, and always to shed a share. We didn't build that. On hosts that are slow by turns it would divide the hot partition at every spell, until its pieces lay on all machines, of which a fifth are always slow.
-A partition that slows each of its owners down is still divided, at the second attempt.
+**Slow or full?** The proposal was not to tell them apart, and always to shed a share. On hosts that are slow by turns that divides the hot partition at every spell, until its pieces lie on all machines, of which a fifth are always slow.
+They are told apart by CPU that was really used: a starved process uses little. If that guess is wrong, the trouble follows the partition, which is then divided.
+
+| measure of headroom | verdict |
+| --- | --- |
+| the time that the node's thread spends in its turns | It counts stolen time as load, and misses the port's threads. |
+| the process's CPU | The compilers fill a small node's for half a minute. |
+| **the busiest Java thread, or all of them against the cores allowed** | Chosen (`ProcessCpu`). It overstates what more load would cost, since batches grow, so splits come early and wide. A link's capacity isn't known, and shows only in waits. |
+
+**One hiccup.** The means that name slow machines remember a stop for most of a second, and the burst after it looks like a rise. So nodes also report what has lasted for two of their last spells (`Strain`), and that must go on for 300 ms.
+
+**A partition in a paced or held split.**
+
+| option | verdict |
+| --- | --- |
+| lift the pace | The first attempt. It overrides the operator, does nothing for a held split, and makes every fault of a paced workload fall on one cutover. It is now the last resort, after 5 s. |
+| a second split record for the same parent | Every reader of the table assumes one. |
+| **pass the parent on as a failover does, with its source alive** | Chosen. The split's record already follows failovers, and heirs already ask a living source to seal. It takes one commit and no format. It can't divide, so a held split's parent that is too much for any one node stays behind, and the policy says so. |
+
+**Which pieces to merge.** An operator who splits ahead of time must not find that undone, so without a limit only the policy's own cuts go. Keeping those in the table would survive every change of lease holder, at the price of a format.
+They are kept in memory instead, and a successor finds those of the last 64 splits. A forgotten cut only stays.
+
+**Emptying a machine** costs every node a commit for each move, and helps one machine's share of the clients. So the wait for it grows with the square of the machines, from 2 to 30 s.
+
+**Tests** share a crowded machine, where nodes really are slow by turns. Those that script their own moves set `relief.above=0`, which unlike `cleave policy off` holds from the first moment. Workloads run with the default.
 
 ## On the recorded machines
 
-`SheddingTest` runs the real coordinator among 400 scripted nodes on 50 machines, which lose cores as `workloads/stolen-cores-*.csv` say. The hot range has 45,000 appends a second, and a node stores 70,000 times its share of the CPU.
+`SheddingTest` runs the real coordinator among scripted nodes on 50 machines, which lose cores as `workloads/stolen-cores-*.csv` say. The hot range has 45,000 appends a second, and a node stores 70,000 times its share of the CPU.
 **A change of owner costs only its commits in this model, and the nodes report waits without smoothing,** so it shows how many moves there are, and not what writers would wait.
 
-The figures are the share of hot appends whose owner had a queue or had lost over 2.5 cores, and in brackets the changes, each of which is one ring version.
+The figures are the share of hot appends whose owner had a queue or had lost over 2.5 cores, and in brackets the changes. These are of the first attempt, among 400 nodes.
 
 | recording, and the hot owner's first machine | off | destinations by their speed now | also by how much of the last minute they were slow, which ships |
 | --- | ---: | ---: | ---: |
@@ -39,13 +66,28 @@ The figures are the share of hot appends whose owner had a queue or had lost ove
 | 2, machine 14 | 1.2% | **3.8%** (8) | 0.8% (2) |
 | 2, machine 21 | 0 | 0 (0) | 0 (0) |
 
-Going by the present alone made two cases worse, since some machines are slow again and again. `Placement` now remembers that for every split, heir and follower, with or without shedding. These are the same recordings on which we saw the problem.
-With 1,000 nodes the first recording gave the same figures in the first two columns. No node was evicted.
+Going by the present alone made two cases worse, since some machines are slow again and again. `Placement` remembers that for every split, heir and follower. These are the same recordings on which we saw the problem.
 
-## What comes next
+With today's rules, from machine 7, and without an eviction:
 
-1. Run it in the combined simulation, whose loads are too small to set it off, and count the coordinator's work with it on.
-2. See an owner that is short of CPU sooner. Its backlog lies in its sockets, or before its thread if it is relayed, and the queue's measure begins only after those.
-3. Relieve a held split's partition, and a paced one's without overriding its pace. Both need a table in which a partition can be in two changes.
-4. Merge what has cooled, which `AutoMergePlanner` does only while the policy is on. Give load back, and keep `Rebalancer` from filling a slow node. Then delete `SlowMachines`.
-5. Split ahead of trouble by headroom, relieve a slow owner in an evenly loaded cluster, let operators pin a partition, and show a full cluster in the status.
+| nodes, recording, seconds | hot appends that met trouble | changes of the hot range | ring versions, with the emptied machines' | commits since the founding |
+| --- | ---: | ---: | ---: | ---: |
+| 400, 2, 165 | 4.1% | 2 | 72 | 543 |
+| 1,000, 1, 180 | 2.4% | 4 | 202 | 1,547 |
+
+## In the simulation
+
+One in sixteen seeds of the combined simulation has `BusyHosts`, which starves owners and has others report a full CPU, with the least load set to 1. In 150 of those seeds with the new hand-over, the policy moved 79 partitions, split 56,
+passed 16 on in mid-split and merged 17, and 168 moves emptied or drained nodes. They found no bug. `ReliefSimulationTest` checks that each remedy is still reached.
+
+## In the lab
+
+Each is one run on a machine of 32 cores with the new hand-over, so none shows a range. The brackets have the seconds for which the cores waited for their host. `slow-owner` needs tunnels, and didn't start on that machine.
+
+| worst second's p99, ms | the first attempt | with headroom, before the rules for a cold start |
+| --- | ---: | ---: |
+| `unasked`, where dd0c27e had 5,538 | 12,583 (674) | 2,720 (260) |
+| `noisy-hosts` | 86 (66) | **128** (123) |
+
+In that `unasked`, a move of a light partition kept its destination from being judged just as the heat arrived there. The nine nodes then used 8.2 of their 9 cores, and further moves only added work.
+In `noisy-hosts`, pieces of 1,100 to 2,300 appends a second were moved and divided again and again. So an owner that doesn't stand out now needs 2 s of proof, a small change doesn't excuse a node, small pieces are never divided for slowness, and a busy cluster is left alone.

@@ -61,7 +61,7 @@ public final class PolicyCommands {
                 window == null ? null : terminal.duration(window).toMillis(),
                 cooldown == null ? null : terminal.duration(cooldown).toMillis(),
                 atOnce,
-                true);
+                splitAbove == 0 ? Boolean.TRUE : null);
         terminal.show(terminal.connect().setPolicy(order), PolicyCommands::rules);
     }
 

@@ -1,5 +1,6 @@
 package io.cleave.server.admin.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +16,7 @@ public record PolicyOrder(
         @Nullable Long windowMs,
         @Nullable Long cooldownMs,
         @Nullable Integer atOnce,
-        @Nullable Boolean enabled) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean enabled) {
     public static final PolicyOrder OFF = new PolicyOrder(0, null, null, null, null, null);
 
     public static PolicyOrder withLimit(int splitAbove) {

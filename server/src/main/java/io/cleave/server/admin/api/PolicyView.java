@@ -1,5 +1,6 @@
 package io.cleave.server.admin.api;
 
+import java.util.Objects;
 import io.cleave.core.coordinator.state.Overview;
 import java.util.List;
 
@@ -19,4 +20,9 @@ public record PolicyView(
         int atOnce,
         List<Long> pinned,
         List<String> reasons,
-        List<Overview.Deed> deeds) {}
+        List<Overview.Deed> deeds) {
+    public PolicyView {
+        // A lease holder of an earlier version leaves it out.
+        pinned = Objects.requireNonNullElse(pinned, List.of());
+    }
+}

@@ -19,7 +19,7 @@ export function showPolicy(policy) {
         ? ` Splits above a load of ${grouped(policy.split_above)} for ${policy.window_ms / 1000} s, and ${merging}.`
         : ' Takes load off slow and full nodes.')
       : h('p.quiet', 'Off: nothing is split or merged unless somebody asks.'),
-    policy.pinned.length ? h('p', `Pinned partitions: ${policy.pinned.join(', ')}`) : [],
+    policy.pinned?.length ? h('p', `Pinned partitions: ${policy.pinned.join(', ')}`) : [],
     h('ul', policy.reasons.map(reason => h('li', reason))),
     policy.deeds.slice(-DEEDS_SHOWN).reverse().map(deed => h('p.deed', h('time', clock(deed.at_ms)), deed.what)));
 }
@@ -54,7 +54,7 @@ form.off.onclick = () => apply({});
 form.onsubmit = event => {
   event.preventDefault();
   apply({
-    enabled: true,
+    enabled: form.above.value === '' ? true : undefined,
     split_above: valueOf(form.above),
     merge_below: valueOf(form.below),
     window_ms: valueOf(form.window, 1000),
