@@ -46,6 +46,17 @@ public record RunRecord(
         /** Between the machine that strikes and the coordinator's. */
         private static final long CLOCK_SKEW = 100 * LabClock.MILLISECOND;
 
+        private static final String APART = "; one part struck only ";
+
+        /** It fails the run, which still has its figures. */
+        public Happening withOnePartLate(long by) {
+            return new Happening(action, detail + APART + "%.1f s later".formatted(by / 1e6), fault, firedAt, endedAt);
+        }
+
+        public boolean struckApart() {
+            return detail.contains(APART);
+        }
+
         public boolean fired() {
             return firedAt != NEVER;
         }
