@@ -176,10 +176,15 @@ class SheddingTest {
         assertThat(cluster.hotPartitions()).hasSizeGreaterThanOrEqualTo(4);
 
         cluster.run(10_000);
-        long changes = cluster.changes();
-        assertThat(cluster.hasBacklog()).isFalse();
-        cluster.run(30_000);
-        assertThat(cluster.changes()).isEqualTo(changes).isLessThanOrEqualTo(8);
+        List<Split> early = cluster.splits();
+        assertThat(early).hasSizeLessThanOrEqualTo(8);
+        for (int second = 0; second < 120; second++) {
+            assertThat(cluster.hasBacklog()).isFalse();
+            cluster.run(1000);
+        }
+        assertThat(cluster.splits())
+                .as("only pieces that weren't needed are merged")
+                .allMatch(split -> early.contains(split) || split.kind() == Split.Kind.MERGE);
     }
 
     @Test

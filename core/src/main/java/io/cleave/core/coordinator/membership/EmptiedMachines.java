@@ -32,7 +32,10 @@ public final class EmptiedMachines {
     private static final long SHORTEST_WAIT_MS = 2000;
     private static final long LONGEST_WAIT_MS = 30_000;
 
-    /** With little load, a machine must be this slow for this long. */
+    /** A machine's load matters from this part of what makes one partition's matter, since it has been slow for longer. */
+    private static final int LIGHTER_THAN_A_PARTITION = 10;
+
+    /** With less load, a machine must be this slow for this long. */
     private static final long VERY_SLOW_MICROS = 50_000;
 
     private static final long QUIET_WAIT_MS = 30_000;
@@ -120,9 +123,9 @@ public final class EmptiedMachines {
                     && !emptied.containsKey(machine)
                     && !historyOf(machine).isExcused) {
                 double load = ownedBy(nodes, index).mapToDouble(loads::totalOf).sum();
-                boolean matters = (load >= settings.relieveAbove() && settings.relievesIn(index.table()))
+                boolean matters = (LIGHTER_THAN_A_PARTITION * load >= settings.relieveAbove() && settings.relievesIn(index.table()))
                         || (slowMs >= QUIET_WAIT_MS && waitMicros.getOrDefault(machine, 0L) >= VERY_SLOW_MICROS);
-                if (matters) {
+                if (matters && nodes.stream().anyMatch(node -> slowNodes.presentCauseOf(node.incarnation()).isPresent())) {
                     weigh(machine, nodes, machines.size(), index, loads);
                 }
             }
