@@ -123,9 +123,14 @@ public final class EmptiedMachines {
                     && !emptied.containsKey(machine)
                     && !historyOf(machine).isExcused) {
                 double load = ownedBy(nodes, index).mapToDouble(loads::totalOf).sum();
-                boolean matters = (LIGHTER_THAN_A_PARTITION * load >= settings.relieveAbove() && settings.relievesIn(index.table()))
+                boolean matters = (LIGHTER_THAN_A_PARTITION * load >= settings.relieveAbove()
+                                && settings.relievesIn(index.table()))
                         || (slowMs >= QUIET_WAIT_MS && waitMicros.getOrDefault(machine, 0L) >= VERY_SLOW_MICROS);
-                if (matters && nodes.stream().anyMatch(node -> slowNodes.presentCauseOf(node.incarnation()).isPresent())) {
+                if (matters
+                        && nodes.stream()
+                                .anyMatch(node -> slowNodes
+                                        .presentCauseOf(node.incarnation())
+                                        .isPresent())) {
                     weigh(machine, nodes, machines.size(), index, loads);
                 }
             }

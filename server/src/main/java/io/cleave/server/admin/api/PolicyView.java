@@ -1,8 +1,8 @@
 package io.cleave.server.admin.api;
 
-import java.util.Objects;
 import io.cleave.core.coordinator.state.Overview;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The policy that splits and merges by itself, and its reasoning.
