@@ -16,6 +16,7 @@ import io.cleave.core.coordinator.failover.HeirPlanner;
 import io.cleave.core.coordinator.failover.LogClosings;
 import io.cleave.core.coordinator.failover.OverfullHeirs;
 import io.cleave.core.coordinator.failover.SizeNotes;
+import io.cleave.core.coordinator.membership.AvoidedNodes;
 import io.cleave.core.coordinator.membership.CommitBatching;
 import io.cleave.core.coordinator.membership.DeadlinePause;
 import io.cleave.core.coordinator.membership.DiskAdmission;
@@ -119,6 +120,7 @@ public final class Coordinator {
     private final RoundRunner rounds;
     private final HeatHistory heat;
     private final LatencyHistory latencies;
+    private final AvoidedNodes avoided;
     private final CommitNotifier notifier;
     private final CommitBatching admissions;
     private final CommitBatching inheritances;
@@ -182,8 +184,9 @@ public final class Coordinator {
         rounds = new RoundRunner(time, failureDetector, loads, logs, thread);
         heat = new HeatHistory(clock, time, loads);
         latencies = new LatencyHistory(clock);
-        notifier = new CommitNotifier(
-                hotNodes::shortestTimeoutMs, rebalancer::meanAppends, failureDetector.slowNodes::all, network, table);
+        avoided = new AvoidedNodes(time, failureDetector, loads);
+        notifier =
+                new CommitNotifier(hotNodes::shortestTimeoutMs, rebalancer::meanAppends, avoided::by, network, table);
         admissions = new CommitBatching(time, failureDetector, LONGEST_ADMISSION_GAP_MS);
         inheritances = new CommitBatching(time, failureDetector, LONGEST_INHERITANCE_GAP_MS);
         nodeChecks = new Pacing(time);
@@ -273,12 +276,13 @@ public final class Coordinator {
             nodeChecks.visited(index.table().members().size());
             nodesChecked = true;
             failureDetector.tick();
-            failureDetector.slowMachines.tick(index, loads);
+            failureDetector.emptiedMachines.tick(index, loads);
             hotNodes.tick(index);
             heirPlanner.tick(index);
             rebalancer.tick(index);
         }
         failureDetector.slowNodes.tick(index.table());
+        avoided.tick(index);
         closings.tick();
         disks.tick(index.table());
         formats.tick();
@@ -318,6 +322,7 @@ public final class Coordinator {
                 () -> revocations.revoke(draft, index.table()),
                 () -> zones.record(draft, index),
                 () -> requests.weigh(draft, index),
+                () -> policyRunner.passOn(draft, index),
                 () -> overfull.relieve(draft, index),
                 () -> adoptions.unstick(draft, index),
                 unlessPolling(() -> progress.record(draft)),
@@ -383,13 +388,14 @@ public final class Coordinator {
         waitingFor.addAll(adoptions.waitingFor());
         waitingFor.addAll(overfull.waitingFor());
         waitingFor.addAll(rebalancer.waitingFor(index));
+        waitingFor.addAll(policyRunner.waitingFor());
         return new Overview(
                 index.table(),
                 failureDetector.reports(),
                 loads.all(),
                 loads.heaviest(),
                 waitingFor,
-                policyRunner.reasoning(index.table().policy()),
+                policyRunner.reasoning(),
                 formats.support(index.table()),
                 heirPlanner.falseSuspicions(),
                 rounds.overview(index.table()),
