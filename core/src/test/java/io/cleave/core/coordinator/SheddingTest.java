@@ -7,6 +7,7 @@ import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Policy;
 import io.cleave.core.table.Split;
+import io.cleave.core.topic.TopicMemory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -88,6 +89,22 @@ class SheddingTest {
         cluster.stolenCores[5] = 0;
         cluster.run(180_000);
         assertThat(cluster.stage.ownedBy(5)).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void aNodeThatIsNearlyOutOfMemoryLosesTopicsOnce(int grownPartitions) {
+        cluster.hotRate = 100;
+        cluster.stage.nodes.forEach(node -> node.memory = TopicMemory.withLimit(22 * ScriptedCluster.PARTITION_BYTES));
+        cluster.stage.ownedBy(3).stream()
+                .limit(grownPartitions)
+                .forEach(each -> cluster.stage.growth.put(each.id(), 1L + 16 / grownPartitions));
+        cluster.run(10_000);
+
+        assertThat(cluster.splits())
+                .singleElement()
+                .matches(split -> split.source().node() == 3 && split.phase() == Phase.DONE)
+                .matches(split -> split.kind() == (grownPartitions == 1 ? Split.Kind.SPLIT : Split.Kind.MOVE));
     }
 
     @Test

@@ -58,8 +58,7 @@ public record ClusterShape(
                 formatLevel);
     }
 
-    /** Even its tiny loads are worth moving off a slow or full owner. */
-    ClusterShape relievingAnyLoad() {
+    ClusterShape relievingAbove(int load) {
         return new ClusterShape(
                 nodes,
                 machines,
@@ -68,7 +67,7 @@ public record ClusterShape(
                 topics,
                 gossipDelay,
                 limits,
-                patience.relievingAbove(1),
+                patience.relievingAbove(load),
                 formatLevel);
     }
 

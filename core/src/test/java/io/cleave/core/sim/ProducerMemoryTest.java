@@ -19,8 +19,10 @@ import org.junit.jupiter.api.Test;
 
 /** Crowds of producers take neither another tenant's room nor the reserve for failovers. */
 class ProducerMemoryTest {
-    private static final ClusterShape SMALL =
-            ClusterShape.plain().withLimits(ClusterShape.plain().limits().withMemory(TopicMemory.withLimit(200_000)));
+    /** Its nodes are filled on purpose, so the policy must leave them their topics. */
+    private static final ClusterShape SMALL = ClusterShape.plain()
+            .withLimits(ClusterShape.plain().limits().withMemory(TopicMemory.withLimit(200_000)))
+            .relievingAbove(0);
 
     /** So many stock producers take 128 bytes of a crowd. */
     private static final int FLEET = 4;

@@ -49,7 +49,7 @@ final class Simulation {
         World world = new World(seed, trace);
         boolean relieves = seed % SEEDS_PER_RELIEVING_RUN == 1;
         ClusterShape drawn = ClusterShape.draw(world);
-        ClusterShape shape = adapt.apply(relieves ? drawn.relievingAnyLoad() : drawn);
+        ClusterShape shape = adapt.apply(relieves ? drawn.relievingAbove(1) : drawn);
         int foundedAt = shape.formatLevel();
         BackgroundFaults background = BackgroundFaults.draw(world);
         world.trace(() -> shape + " " + background);

@@ -52,6 +52,7 @@ final class AutoMergePlanner {
     private final TermClock time;
     private final SlowNodes slowNodes;
     private final PartitionLoads loads;
+    private final MemoryPlanner memory;
 
     /** Each pair goes by its lower partition. */
     private final ConditionTimers streaks = new ConditionTimers();
@@ -67,7 +68,8 @@ final class AutoMergePlanner {
     private final Queue<Split> started = new ArrayDeque<>();
     private boolean hasInherited;
 
-    AutoMergePlanner(int leastLoad, TermClock time, SlowNodes slowNodes, PartitionLoads loads) {
+    AutoMergePlanner(int leastLoad, TermClock time, SlowNodes slowNodes, PartitionLoads loads, MemoryPlanner memory) {
+        this.memory = memory;
         this.leastLoad = leastLoad;
         this.time = time;
         this.slowNodes = slowNodes;
@@ -97,7 +99,7 @@ final class AutoMergePlanner {
                 // A merge is never urgent, so any warmth starts the wait again.
                 streaks.add(lower, cold ? passedMs : -streaks.of(lower), timeoutMs(lower, table));
                 if (cold && !taken.contains(lower.id()) && index.isFree(lower) && index.isFree(upper)) {
-                    verdicts.add(judge(lower, upper, table));
+                    verdicts.add(judge(lower, upper, index));
                     taken.add(upper.id());
                 }
             }
@@ -173,7 +175,8 @@ final class AutoMergePlanner {
         }
     }
 
-    private PolicyVerdict judge(Partition lower, Partition upper, Table table) {
+    private PolicyVerdict judge(Partition lower, Partition upper, TableIndex index) {
+        Table table = index.table();
         String pair = "partitions %d and %d have %s together"
                 .formatted(lower.id(), upper.id(), PolicyVerdict.rate(heatOf(lower, upper)));
         long timeoutMs = timeoutMs(lower, table);
@@ -186,6 +189,11 @@ final class AutoMergePlanner {
         boolean lowerMoves = Math.abs(lowerLessSteadyBy) >= TELLING_SLOW_SHARE
                 ? lowerLessSteadyBy > 0
                 : loads.of(lower).topics() < loads.of(upper).topics();
+        if (!memory.hasRoomFor(lowerMoves ? lower : upper, (lowerMoves ? upper : lower).owner(), index)) {
+            // It waits afresh, so that this isn't worked out at every look.
+            streaks.add(lower, -streaks.of(lower), timeoutMs);
+            return PolicyVerdict.nothing(pair + ", but would leave their owner short of memory");
+        }
         Split.Terms terms =
                 new Split.Terms(TOPICS_PER_SECOND, false, (lowerMoves ? upper : lower).id(), Policy.NAME, "");
         return new PolicyVerdict(

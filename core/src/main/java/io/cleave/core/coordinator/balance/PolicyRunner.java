@@ -50,6 +50,7 @@ public final class PolicyRunner {
     private final PendingRequests requests;
     private final AutoSplitPlanner hot;
     private final HotNodePlanner hotNodes;
+    private final MemoryPlanner memory;
     private final AutoMergePlanner cold;
     private final LoadShedder shedder;
     private final Queue<LoadShedder.Relief> passes = new ArrayDeque<>();
@@ -84,7 +85,8 @@ public final class PolicyRunner {
         hot = new AutoSplitPlanner(failureDetector, loads);
         hotNodes = new HotNodePlanner(loads, rebalancer.overloaded);
         shedder = new LoadShedder(settings.relieveAbove(), time, failureDetector, loads, rebalancer.overloaded);
-        cold = new AutoMergePlanner(settings.relieveAbove(), time, failureDetector.slowNodes, loads);
+        memory = new MemoryPlanner(time, failureDetector, loads);
+        cold = new AutoMergePlanner(settings.relieveAbove(), time, failureDetector.slowNodes, loads, memory);
     }
 
     public void tick(TableIndex index) {
@@ -120,6 +122,9 @@ public final class PolicyRunner {
                 reasons.addAll(act(hotNodes.look(index), index));
             } else if (shedding.isEmpty()) {
                 reasons.add("nothing to relieve: no busy owner is slow, behind or nearly full");
+            }
+            if (settings.relievesIn(table)) {
+                reasons.addAll(act(memory.look(index), index));
             }
             reasons.addAll(act(cold.look(index, passedMs), index));
         }

@@ -108,6 +108,12 @@ public final class Placement {
                 <= failureDetector.memoryOf(member.incarnation()).limitBytes();
     }
 
+    /** How much of its limit it would have used with so many more bytes of topics. */
+    public double memoryShareOf(Member member, long bytes) {
+        return (double) (heapBytesOf(member) + bytes)
+                / Math.max(1, failureDetector.memoryOf(member.incarnation()).limitBytes());
+    }
+
     public boolean hasRoomWithReserve(Member member, long bytes) {
         return heapBytesOf(member) + bytes
                 <= failureDetector.memoryOf(member.incarnation()).capacityBytes();
