@@ -216,7 +216,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         context.peers().on(Directory.class, newLeaders::receive);
         context.tables().onChange(newLeaders::tableChanged);
         passing = new Passing(broker, context.peers(), tables, SystemClock.INSTANCE, new SecureRandom());
-        farewell = new Farewell(self.id(), tables, System::nanoTime);
+        farewell = new Farewell(System::nanoTime);
         context.peers().on(Passed.class, passing::receive);
         context.tables().onChange(passing::tableChanged);
         port = new KafkaPort(
@@ -242,10 +242,18 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         return authenticator;
     }
 
-    public void start() {
-        port.listen(listenOn);
+    /** It listens in any case, so that an address which can't be used stops the process at once. */
+    public void start(boolean staysOpen) {
+        open();
+        if (!staysOpen) {
+            port.stopListening();
+        }
         // Kafka's table of APIs loads some 500 classes, which the first appends to a restarted node would wait for.
         queryThreads.next().execute(Api::advertised);
+    }
+
+    public void open() {
+        port.listen(listenOn);
     }
 
     /** Says which incarnation the node runs, or {@link Incarnation#NONE}. */
@@ -255,7 +263,18 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
 
     /** For a node that has been told to stop. See {@link Farewell}. */
     public boolean hasClientsToSendAway() {
-        return Passing.isOn(tables.get()) && farewell.isUnfinished();
+        Table table = tables.get();
+        return Passing.isOn(table)
+                && farewell.isUnfinished(table.partitions().stream()
+                        .noneMatch(each -> each.owner().node() == self.id()));
+    }
+
+    /** Just before the process ends. It returns once no producer can be left in doubt by that. */
+    public void finishWithClients() {
+        homes.takeNoMore();
+        port.stopAccepting();
+        homes.finishWithClients();
+        farewell.finish(() -> false);
     }
 
     public TurnedAway turnedAway() {
