@@ -174,8 +174,7 @@ public final class Coordinator {
         steps = new SplitSteps(settings, time, failureDetector, loads, progress, adoptions);
         surveys = new LoadSurveys(time, network, random);
         formats = new FormatUpgrade(time, FormatLevel.newest());
-        requests = new PendingRequests(
-                time, failureDetector, loads, surveys, formats, membership, network, settings.followTopics() > 0);
+        requests = new PendingRequests(time, failureDetector, loads, surveys, formats, membership, network);
         rebalancer = new Rebalancer(settings, time, failureDetector, loads);
         shutdowns = new GracefulShutdowns(failureDetector, network);
         policyRunner = new PolicyRunner(settings, clock, time, failureDetector, loads, requests, rebalancer);

@@ -20,7 +20,7 @@ public enum RecordKind {
     STAGE_RESET(3, FormatLevel.FIRST),
     /** Whole metadata of topics on their way in. */
     STAGED(4, FormatLevel.FIRST),
-    /** How far a stage's copy has come. */
+    /** How far an earlier build had come in copying a stage. It is no longer written, and replays pass over it. */
     STAGE_CURSOR(5, FormatLevel.FIRST),
     /** A stage replaces whatever the writer held in its range. From here on this log is the range's truth. */
     ADOPT(6, FormatLevel.FIRST),

@@ -155,7 +155,7 @@ public final class Owner implements Logs.Listener {
         names = new NameScanner(state, environment, groups, 4 * settings.chunkTopics());
         source = new HandoverSource(state, environment);
         replayCache = new ReplayCache(environment, this::rangesToReplay, this::roomToInherit);
-        follower = new LogFollower(state, environment, replayCache, settings.continuesLogs());
+        follower = new LogFollower(state, environment, replayCache);
         destination =
                 new HandoverDestination(state, environment, checkpointer, replayCache, settings, totals.handOvers());
         loads = new LoadReporter(state, environment.clock().nanos());

@@ -90,7 +90,7 @@ class SplitLifeTest {
     }
 
     @Test
-    void aNewDestinationIsToldWhereTheCopyWasStaged() {
+    void aNewDestinationGoesOnFromTheProgressThatWasNoted() {
         stage.copied = 0.6;
         Split split = stage.split(0);
         stage.run(600);
@@ -99,7 +99,6 @@ class SplitLifeTest {
         stage.run(2000);
         Child child = stage.now(split).moving().get(0);
         assertThat(child.destination()).isNotEqualTo(destination(split));
-        assertThat(child.stagedIn()).isEqualTo(destination(split));
         assertThat(child.copied()).isEqualTo(300);
     }
 

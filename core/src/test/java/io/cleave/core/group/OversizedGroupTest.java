@@ -9,8 +9,8 @@ import io.cleave.core.item.ItemMap;
 import io.cleave.core.log.ListWriter;
 import io.cleave.core.log.Logs;
 import io.cleave.core.log.OwnLog;
+import io.cleave.core.log.RecordKind;
 import io.cleave.core.node.recovery.Replay;
-import io.cleave.core.node.state.CopyCursor;
 import io.cleave.core.node.state.Stage;
 import io.cleave.core.ordering.Attempt;
 import io.cleave.core.ordering.Change;
@@ -51,12 +51,14 @@ class OversizedGroupTest {
         }
         List<byte[]> entries = new ArrayList<>();
         OwnLog log = ListWriter.log(1, entries);
-        Stage stage = new Stage(7, HashRange.ALL, new ItemMap(), log);
         byte[] sent = withWholeRecords(ItemFlags.HAS_CHANGES);
         assertThat(sent.length).isGreaterThan(Logs.MAX_ENTRY_BYTES);
 
-        stage.add(sent);
-        stage.reached(CopyCursor.atStartOf(HashRange.ALL));
+        ItemMap pulled = new ItemMap();
+        pulled.putAll(new ByteReader(sent));
+        new Stage(7, HashRange.ALL, pulled, log).writeSome(Long.MIN_VALUE, Integer.MAX_VALUE);
+        log.begin(RecordKind.ADOPT).varint(7).varint(1).int64(Long.MIN_VALUE).int64(Long.MAX_VALUE);
+        log.end();
         log.flushEntry();
 
         Replay replay = new Replay(1, HashRanges.ALL);
@@ -64,8 +66,7 @@ class OversizedGroupTest {
             assertThat(entry.length).isLessThanOrEqualTo(Logs.MAX_ENTRY_BYTES);
             replay.apply(replay.next(), entry);
         }
-        Group taken = Objects.requireNonNull(
-                replay.takeStage(7).orElseThrow().topics().group(group.hash()));
+        Group taken = Objects.requireNonNull(replay.takeTopics(HashRange.ALL).group(group.hash()));
         assertThat(List.copyOf(taken.members())).isEqualTo(List.copyOf(group.members()));
         assertThat(taken.members().stream().allMatch(member -> isHeldCommitLate(taken, member.id())))
                 .isTrue();

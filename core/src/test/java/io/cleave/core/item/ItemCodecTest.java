@@ -66,10 +66,12 @@ class ItemCodecTest {
 
     @Test
     void aDestinationWhoseTableLagsTakesUpTheLevelOfWhatItIsSent() {
-        Stage stage = new Stage(5, HashRange.ALL, new ItemMap(), log);
-        stage.add(encoded(topic, 0));
+        ItemMap pulled = new ItemMap();
+        pulled.putAll(new ByteReader(encoded(topic, 0)));
+        new Stage(5, HashRange.ALL, pulled, log);
         log.flushEntry();
-        stage.add(encoded(group, LONG_HEADER, 2, 'G', 0, 0));
+        pulled.putAll(new ByteReader(encoded(group, LONG_HEADER, 2, 'G', 0, 0)));
+        Stage stage = new Stage(5, HashRange.ALL, pulled, log);
         log.flushEntry();
 
         assertThat(stage.topics.groups(HashRange.ALL)).extracting(Group::name).containsExactly("billing");

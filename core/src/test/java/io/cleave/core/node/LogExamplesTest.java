@@ -21,7 +21,6 @@ import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.log.WholeEntries;
 import io.cleave.core.node.recovery.Replay;
-import io.cleave.core.node.state.CopyCursor;
 import io.cleave.core.node.state.Stage;
 import io.cleave.core.node.state.Transfer;
 import io.cleave.core.ring.GroupIds;
@@ -70,7 +69,6 @@ class LogExamplesTest {
     private static final int BATCHES = 18;
 
     private static final int BATCHES_BEFORE_THE_MOVE = 3;
-    private static final CopyCursor CURSOR = new CopyCursor(11, -12, 13, 14);
 
     private static final GroupMember MEMBER = new GroupMember(
             "member",
@@ -145,7 +143,6 @@ class LogExamplesTest {
             destinationsEntries(examples).forEach(entry -> replay.apply(replay.next(), entry));
             assertThat(replay.hasAdopted(5, 6) && replay.hasAdopted(7, 8) && replay.hasAdopted(10, 11))
                     .isTrue();
-            assertThat(replay.takeStage(9).orElseThrow().cursor()).isEqualTo(CURSOR);
             checkTopics(replay.takeTopics(HashRange.ALL), examples);
         }
     }
@@ -186,7 +183,9 @@ class LogExamplesTest {
 
     private static void writeDestination(OwnLog log, byte[] chunk) {
         Stage adopted = new Stage(5, HashRange.ALL, new ItemMap(), log);
-        adopted.add(chunk);
+        adopted.topics.putAll(new ByteReader(chunk));
+        log.begin(RecordKind.STAGED).varint(5).raw(chunk, 0, chunk.length);
+        log.end();
         log.begin(RecordKind.ADOPT).varint(5).varint(6).int64(Long.MIN_VALUE).int64(Long.MAX_VALUE);
         log.end();
         log.flushEntry();
@@ -210,7 +209,16 @@ class LogExamplesTest {
         new Transfer(new HashRange(-3, 4), 1, 9, 2, null).writeTo(transfers);
         new Transfer(new HashRange(5, 6), 1, 11, 2, new Transfer.Adoption(10, 3, 20)).writeTo(transfers);
         log.end();
-        new Stage(9, HashRange.ALL, new ItemMap(), log).reached(CURSOR);
+        // An earlier build's copy that has only begun.
+        log.begin(RecordKind.STAGE_RESET).varint(9);
+        log.end();
+        log.begin(RecordKind.STAGE_CURSOR)
+                .varint(9)
+                .varint(11)
+                .int64(-12)
+                .varint(13)
+                .varint(14);
+        log.end();
         log.replayMayStartAt(1);
         log.flushEntry();
 

@@ -58,7 +58,7 @@ public final class Cluster {
     private Cluster(World world, ClusterShape shape, Function<Cluster, LogLayer> logLayer, boolean verifiesStore) {
         this.verifiesStore = verifiesStore;
         this.world = world;
-        this.shape = Boolean.getBoolean("sim.continuing") ? shape.continuingLogs() : shape;
+        this.shape = Boolean.getBoolean("sim.followers") ? shape.withFollowers() : shape;
         wire = new SimulatedNetwork(world);
         wire.mostBytesToLogs = shape.mostBytesUnderWay();
         store = new FakeStore(world, wire);

@@ -44,8 +44,8 @@ public record ClusterShape(
         return limits.checkpointBytes() % 3 == 0 ? 1 + limits.checkpointBytes() % 500 : Integer.MAX_VALUE;
     }
 
-    /** Its nodes take partitions from logs, and serve them before they have rewritten them. */
-    ClusterShape continuingLogs() {
+    /** Every node that has a topic has a follower. */
+    ClusterShape withFollowers() {
         return new ClusterShape(
                 nodes,
                 machines,
@@ -53,7 +53,7 @@ public record ClusterShape(
                 partitions,
                 topics,
                 gossipDelay,
-                limits.continuingLogs(true),
+                limits,
                 patience.followingFrom(1),
                 formatLevel);
     }
@@ -89,10 +89,11 @@ public record ClusterShape(
                                 (int) world.between(1, 16))
                         .withRelayAbove(world.chance(0.3) ? 1 : 0),
                 new CoordinatorSettings(
-                        Duration.ofMillis(world.between(500, 1200)),
-                        Duration.ofMillis(world.between(500, 3000)),
-                        Duration.ofMillis(world.between(1000, 8000)),
-                        nodes,
-                        world.chance(0.5) ? 1 : 0));
+                                Duration.ofMillis(world.between(500, 1200)),
+                                Duration.ofMillis(world.between(500, 3000)),
+                                Duration.ofMillis(world.between(1000, 8000)),
+                                nodes,
+                                world.chance(0.5) ? 1 : 0)
+                        .followingFrom(world.chance(0.5) ? 1 : 0));
     }
 }

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 class ContinuationTest {
     private static final ClusterShape PLAIN = ClusterShape.plain();
     private static final ClusterShape ONE_LARGE_PARTITION =
-            new ClusterShape(6, 6, 2, 1, 1500, Duration.ZERO, PLAIN.limits(), PLAIN.patience()).continuingLogs();
+            new ClusterShape(6, 6, 2, 1, 1500, Duration.ZERO, PLAIN.limits(), PLAIN.patience()).withFollowers();
 
     @Test
     void aMoveToTheFollowerReadsOnlyTheLastEntriesAndAsksTheSourceForNoTopic() {
@@ -158,7 +158,7 @@ class ContinuationTest {
                         Duration.ZERO,
                         PLAIN.limits(),
                         new CoordinatorSettings(Duration.ofSeconds(1), Duration.ofSeconds(2), Duration.ofSeconds(5), 2))
-                .continuingLogs();
+                .withFollowers();
         Scenario.idle(twoNodes, s -> {
             NodeHost source = s.cluster.hostOf(partition(s).owner());
             move(s);

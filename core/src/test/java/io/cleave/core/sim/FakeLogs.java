@@ -57,6 +57,9 @@ final class FakeLogs implements LogLayer {
 
     final FakeLosses losses = new FakeLosses();
 
+    /** Whether nobody can learn how far a live log is durable, which keeps destinations from following one. */
+    boolean hidesLiveEnds;
+
     /** The share of reads of records that take longer than a few short rounds of expiry. */
     double stalledReads;
 
@@ -233,7 +236,7 @@ final class FakeLogs implements LogLayer {
             @Override
             public CompletableFuture<Long> knownDurable(long logId) {
                 return remotely(host, life, () -> {
-                    long durable = log(logId).durable;
+                    long durable = hidesLiveEnds ? 0 : log(logId).durable;
                     boolean lagging = !wire.background().equals(BackgroundFaults.FAIR) && world.chance(0.3);
                     long told = world.random.nextLong(lagging ? 0 : Math.max(0, durable - 1), durable + 1);
                     if (told > 0) {

@@ -61,14 +61,15 @@ class FoundBySimulationTest {
         Scenario.idle(s -> {
             int[] pulls = {0};
             s.wire.drop(packet -> packet.message() instanceof Handover.Pull && pulls[0]++ % 12 != 0);
-            s.startSplit(0, false);
-            s.ask(new OperatorRequest.SetPace(s.split().id(), 0, "operator"));
+            s.cluster.fakeLogs().hidesLiveEnds = true;
+            s.startPulledSplit(0, false);
             s.runTo(ProtocolStep.CHUNK_SENT);
             s.cluster.traffic.touchAll();
 
             s.await("the copy ends", () -> s.split().phase() != Phase.INTENT);
 
             assertThat(s.split().phase()).isEqualTo(Phase.CUTOVER);
+            s.cluster.fakeLogs().hidesLiveEnds = false;
         });
     }
 
@@ -77,7 +78,7 @@ class FoundBySimulationTest {
     void aNewEpochDoesNotResumeACopyThatTheLostHistoryWentOnWith() {
         Scenario.idle(s -> {
             s.startSplit(0, true);
-            s.await("progress is noted", () -> !s.child().stagedIn().equals(Incarnation.NONE));
+            s.await("progress is noted", () -> s.child().copied() > 0);
             FakeStore snapshot = s.cluster.store.copy();
             String moving = s.movingTopic();
             NodeHost source = s.source();

@@ -33,6 +33,8 @@ class GarbledSplitFuzzTest extends FuzzTarget {
     void aChunkThatMakesNoSenseIsAskedForAgain() {
         Cluster cluster = SeedInputs.smallCluster();
         SeedInputs.startSplit(cluster);
+        // Or the destination would turn to the source's log instead.
+        cluster.fakeLogs().hidesLiveEnds = true;
         int[] chunks = {0};
         cluster.wire.drop(packet -> {
             if (!(packet.message() instanceof Handover.Chunk chunk) || ++chunks[0] > 2) {
@@ -47,6 +49,7 @@ class GarbledSplitFuzzTest extends FuzzTarget {
             return true;
         });
         cluster.world.runFor(World.SECOND);
+        cluster.fakeLogs().hidesLiveEnds = false;
         cluster.settleAndReadBack();
         assertThat(chunks[0]).isGreaterThan(2);
     }

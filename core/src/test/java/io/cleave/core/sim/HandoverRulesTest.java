@@ -1,5 +1,7 @@
 package io.cleave.core.sim;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -55,11 +57,12 @@ class HandoverRulesTest {
         });
     }
 
-    @Test
-    void rule1_theSourceKeepsARangeThatItHasSealedUntilTheAdoptionIsRecorded() {
+    @ParameterizedTest
+    @EnumSource(names = {"LAST_CHUNK_SENT", "SEALED"})
+    void rule1_theSourceKeepsARangeThatItHasSealedUntilTheAdoptionIsRecorded(ProtocolStep sealed) {
         Scenario.busy(s -> {
-            s.startSplit(0, false);
-            s.runTo(ProtocolStep.LAST_CHUNK_SENT);
+            s.startSplitThatReaches(sealed);
+            s.runTo(sealed);
 
             s.destination().crash();
 
@@ -164,7 +167,7 @@ class HandoverRulesTest {
     @Test
     void rule4_metadataThatIsNotDurableIsNotCopied() {
         Scenario.idle(s -> {
-            s.startSplit(0, true);
+            s.startPulledSplit(0, true);
             s.runTo(ProtocolStep.CAUGHT_UP);
             s.wire.cut(s.source().address(), SimulatedNetwork.LOGS);
             s.send(s.source(), s.movingTopic(), Broker.NO_RING);
@@ -182,9 +185,9 @@ class HandoverRulesTest {
     }
 
     @Test
-    void rule4_aCopyResumedFromTheSourcesHeirGetsChangesAndDeletionsFromBeforeItsCheckpoints() {
+    void rule4_aPullFromTheSourcesHeirGetsChangesAndDeletionsFromBeforeItsCheckpoints() {
         Scenario.idle(s -> {
-            s.startSplit(0, true);
+            s.startPulledSplit(0, true);
             String deleted = s.spareTopicIn(s.child().range());
             s.manage(s.source(), TopicAction.CREATE, deleted);
             s.runTo(ProtocolStep.CAUGHT_UP);

@@ -1,5 +1,7 @@
 package io.cleave.core.sim;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -120,20 +122,16 @@ class HeadStartTest {
         });
     }
 
-    @Test
-    void aDestinationsHeirResumesItsCopyAfterCutover() {
+    @ParameterizedTest
+    @EnumSource(names = {"CUTOVER", "SERVING"})
+    void aDestinationsHeirReadsNothingOfALiveSourcesLog(ProtocolStep diesAt) {
         Scenario.busy(s -> {
-            s.startSplit(0, false);
-            s.runTo(ProtocolStep.CUTOVER);
+            s.startPulledSplit(0, false);
+            s.runTo(diesAt);
             s.destination().crash();
-            List<Message> sent = new ArrayList<>();
-            s.wire.tap(packet -> sent.add(packet.message()));
             s.awaitPhase(Phase.DONE);
 
-            assertThat(sent)
-                    .filteredOn(Handover.Pull.class::isInstance)
-                    .isNotEmpty()
-                    .allMatch(pull -> ((Handover.Pull) pull).since() > 0);
+            assertThat(s.cluster.fakeLogs().entriesRead(s.split().source())).isZero();
         });
     }
 }

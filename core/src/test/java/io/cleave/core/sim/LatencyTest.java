@@ -44,7 +44,7 @@ class LatencyTest {
     void anAppendThatWaitsForTheHandOverShowsDuringTheSplit() {
         Scenario.idle(s -> {
             s.loseSealRequests();
-            s.startSplit(s.table().partitions().get(0).id(), false);
+            s.startPulledSplit(s.table().partitions().get(0).id(), false);
             s.awaitPhase(Phase.CUTOVER);
             // The lost request is sent again after a quarter of a second.
             s.world.runFor(SECOND / 10);

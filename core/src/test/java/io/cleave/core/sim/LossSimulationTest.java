@@ -75,7 +75,7 @@ class LossSimulationTest {
         // One partition, whose rewrite takes a few seconds.
         ClusterShape plain = ClusterShape.plain();
         NodeSettings slow = new NodeSettings(Duration.ofMillis(20), 16 << 10, Duration.ofSeconds(8), 1);
-        ClusterShape shape = new ClusterShape(6, 6, 2, 1, 600, Duration.ZERO, slow, plain.patience()).continuingLogs();
+        ClusterShape shape = new ClusterShape(6, 6, 2, 1, 600, Duration.ZERO, slow, plain.patience()).withFollowers();
         Seeds.runAll(
                 40,
                 "mvn -pl core test -Dtest=LossSimulationTest#aLossOrARestore*",

@@ -50,7 +50,7 @@ public final class Nemesis {
         // A cluster with everything broken at once only waits. It is while it is recovering that it can go wrong.
         mostAtOnce = (int) world.between(1, 8);
         repeat(gap);
-        while (cluster.shape.limits().continuesLogs() && world.chance(0.5)) {
+        while (world.chance(0.5)) {
             // One new owner after another dies before it has rewritten what it serves.
             hound(
                     world.any(WHILE_CONTINUING),
@@ -156,7 +156,7 @@ public final class Nemesis {
                 if (world.chance(0.25)) {
                     strikeOneOf(cluster.hosts());
                 } else {
-                    aimAt(world.any(ProtocolStep.of(cluster.shape)));
+                    aimAt(world.any(List.of(ProtocolStep.values())));
                 }
                 repeat(gap);
             }

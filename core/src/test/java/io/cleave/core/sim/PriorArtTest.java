@@ -1,5 +1,6 @@
 package io.cleave.core.sim;
 
+import io.cleave.core.table.Split;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -72,11 +73,12 @@ class PriorArtTest {
     }
 
     /** apache/pulsar#3574. */
-    @Test
-    void bug8_aFailedHandOverDoesNotReopenTheSource() {
+    @ParameterizedTest
+    @EnumSource(names = {"LAST_CHUNK_SENT", "SEALED"})
+    void bug8_aFailedHandOverDoesNotReopenTheSource(ProtocolStep sealed) {
         Scenario.busy(s -> {
-            s.startSplit(0, false);
-            s.runTo(ProtocolStep.LAST_CHUNK_SENT);
+            s.startSplitThatReaches(sealed);
+            s.runTo(sealed);
             s.wire.drop(packet -> packet.message() instanceof Handover);
             s.destination().pause();
 
@@ -96,7 +98,8 @@ class PriorArtTest {
             s.startSplit(0, false);
             s.await("some is copied", () -> s.child().copied() >= 3);
             Table before = s.table();
-            long first = s.child().range().first();
+            List<Long> progress = new ArrayList<>(List.of(s.child().copied()));
+            s.cluster.store.observe((table, commit) -> progress.add(s.child().copied()));
 
             s.cluster.restartEverything();
             List<Message> sent = new ArrayList<>();
@@ -104,10 +107,8 @@ class PriorArtTest {
             s.awaitPhase(Phase.DONE);
 
             assertThat(s.table().clusterId()).isEqualTo(before.clusterId());
-            assertThat(sent)
-                    .noneMatch(message -> message instanceof Handover.Pull pull
-                            && pull.since() == 0
-                            && pull.range().first() == first);
+            assertThat(progress).isSorted();
+            assertThat(sent).noneMatch(message -> message instanceof Handover.Pull pull && pull.limit() > 0);
         });
     }
 
@@ -137,10 +138,14 @@ class PriorArtTest {
 
     /** oxia-db/oxia#1253. */
     @ParameterizedTest
-    @EnumSource(names = {"CHUNK_SENT", "CAUGHT_UP", "CUTOVER", "SEAL_ASKED"})
+    @EnumSource(names = {"CHUNK_SENT", "CAUGHT_UP", "CUTOVER", "SEAL_ASKED", "SEALED"})
     void bug15_aTopicDeletedInMidSplitStaysDeleted(ProtocolStep moment) {
         Scenario.busy(s -> {
-            s.startSplit(0, false);
+            if (moment == ProtocolStep.CHUNK_SENT) {
+                s.startPulledSplit(0, true);
+            } else {
+                s.startSplit(0, false);
+            }
             String topic = s.spareTopicIn(s.child().range());
             s.manage(s.source(), TopicAction.CREATE, topic);
             s.runTo(moment);
@@ -149,6 +154,7 @@ class PriorArtTest {
                 assertThat(s.delete(s.destination(), topic)).isEqualTo(Outcome.OK);
             }
 
+            s.ask(new OperatorRequest.Hold(s.split().id(), false, "operator"));
             s.awaitRest();
             assertThat(s.manage(s.ownerOf(topic), TopicAction.CHECK, topic)).isEqualTo(Outcome.NO_SUCH_TOPIC);
         });
@@ -164,13 +170,15 @@ class PriorArtTest {
                 "CUTOVER",
                 "SEAL_ASKED",
                 "LAST_CHUNK_SENT",
+                "SEALED",
+                "SERVING",
                 "ADOPTED"
             })
     void bug16_aSplitIsCompletedWhoeverDiesAtWhicheverStep(ProtocolStep moment) {
         List<Function<Scenario, Host>> victims =
                 List.of(Scenario::source, Scenario::destination, s -> s.cluster.leader());
         victims.forEach(victim -> Scenario.busy(s -> {
-            s.startSplit(0, false);
+            s.startSplitThatReaches(moment);
             s.runTo(moment);
 
             victim.apply(s).crash();
@@ -210,8 +218,8 @@ class PriorArtTest {
     @EnumSource(names = {"COPY_ASKED", "CHUNK_SENT", "PROGRESS_RECORDED", "CAUGHT_UP"})
     void bugs19And21_writesGoOnAfterAMergeIsAbortedAtAnyStepEvenIfTheCoordinatorThenDies(ProtocolStep moment) {
         Scenario.busy(s -> {
-            s.startMerge(0, 1);
-            s.ask(new OperatorRequest.Hold(s.split().id(), true, "operator"));
+            int pace = moment == ProtocolStep.CHUNK_SENT ? 0 : 10;
+            s.start(new OperatorRequest.Move(0, List.of(), new Split.Terms(pace, true, 1, "operator", ""), false));
             s.runTo(moment);
 
             s.cluster.leader().request(new OperatorRequest.Abort(s.split().id(), "operator"), answer -> {});

@@ -1,9 +1,5 @@
 package io.cleave.core.sim;
 
-import java.util.EnumSet;
-import java.util.List;
-import java.util.Set;
-
 /** The steps of the protocol that faults and bursts of traffic are aimed at. */
 enum ProtocolStep {
     DECIDED,
@@ -32,14 +28,5 @@ enum ProtocolStep {
     SERVING,
     REWRITING,
     CONTINUED_AGAIN,
-    SOURCE_FENCED;
-
-    /** Those that a cluster of this shape can reach. */
-    static List<ProtocolStep> of(ClusterShape shape) {
-        Set<ProtocolStep> steps = EnumSet.range(DECIDED, shape.limits().continuesLogs() ? SOURCE_FENCED : LOG_WRITTEN);
-        if (shape.limits().continuesLogs()) {
-            steps.removeAll(List.of(CHUNK_SENT, LAST_CHUNK_SENT));
-        }
-        return List.copyOf(steps);
-    }
+    SOURCE_FENCED
 }

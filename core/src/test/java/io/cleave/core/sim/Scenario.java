@@ -101,9 +101,24 @@ final class Scenario {
         return awaitAnswer(answer -> cluster.leader().request(request, answer));
     }
 
-    /** Opens a split in two, whose copy takes about a second. The methods below are about the last one opened. */
+    /** Opens a split in two, whose pace takes about a second, and which therefore reads the source's log. The methods below are about the last one opened. */
     void startSplit(long partition, boolean held) {
         start(new OperatorRequest.Divide(partition, new Cut.ByTopics(2), List.of(), terms(held, -1), false));
+    }
+
+    /** The same without a pace, so that the destination pulls the topics from the source. */
+    void startPulledSplit(long partition, boolean held) {
+        Split.Terms unpaced = new Split.Terms(0, held, -1, "operator", "");
+        start(new OperatorRequest.Divide(partition, new Cut.ByTopics(2), List.of(), unpaced, false));
+    }
+
+    /** In whichever way goes through that step. */
+    void startSplitThatReaches(ProtocolStep step) {
+        if (step == ProtocolStep.CHUNK_SENT || step == ProtocolStep.LAST_CHUNK_SENT) {
+            startPulledSplit(0, false);
+        } else {
+            startSplit(0, false);
+        }
     }
 
     void startMerge(long partition, long neighbour) {

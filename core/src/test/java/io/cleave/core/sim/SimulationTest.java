@@ -21,23 +21,17 @@ class SimulationTest {
                 (seed, trace) -> tally.add(Simulation.run(seed, trace)));
         System.out.println(tally);
         if (!Seeds.isReplay()) {
-            assertThat(tally.seedsReaching).containsOnlyKeys(ProtocolStep.of(ClusterShape.plain()));
+            assertThat(tally.seedsReaching).containsOnlyKeys(ProtocolStep.values());
         }
     }
 
-    /** A tenth of the clusters begin at the level before, and so change their way among the faults. */
+    /** Their new owners rewrite before they serve, until the level is raised among the faults. */
     @Test
-    void continuingLogsKeepsEveryPromise() throws IOException {
-        Tally tally = new Tally();
-        Seeds.runAll(2_000, "mvn -pl core test -Dtest=SimulationTest#continuing*", (seed, trace) -> {
-            int level = seed % 10 == 0 ? FormatLevel.SIXTH : FormatLevel.newest();
-            tally.add(Simulation.run(seed, shape -> shape.continuingLogs().foundedAt(level), trace));
-        });
-        System.out.println(tally);
-        if (!Seeds.isReplay()) {
-            assertThat(tally.seedsReaching.keySet())
-                    .containsAll(ProtocolStep.of(ClusterShape.plain().continuingLogs()));
-        }
+    void clustersThatBeginWithoutContinuationsKeepEveryPromise() throws IOException {
+        Seeds.runAll(
+                300,
+                "mvn -pl core test -Dtest=SimulationTest#clusters*",
+                (seed, trace) -> Simulation.run(seed, FormatLevel.SIXTH, trace));
     }
 
     @Test

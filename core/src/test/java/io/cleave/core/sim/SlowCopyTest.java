@@ -72,7 +72,7 @@ class SlowCopyTest {
             s.start(new OperatorRequest.Divide(0, new Cut.ByTopics(8), List.of(), oneTopicASecond, false));
             s.world.runFor(SECOND);
 
-            s.wire.drop(packet -> packet.message() instanceof Handover.Chunk);
+            s.wire.drop(packet -> packet.message() instanceof Handover);
 
             s.awaitPhase(Phase.ABORTED);
         });
@@ -85,7 +85,8 @@ class SlowCopyTest {
         ClusterShape shape = new ClusterShape(
                 5, 5, 1, 5, 100, Duration.ZERO, shipped, ClusterShape.plain().patience());
         Scenario.idle(shape, s -> {
-            s.startSplit(0, true);
+            s.cluster.fakeLogs().hidesLiveEnds = true;
+            s.startPulledSplit(0, true);
             s.runTo(ProtocolStep.CAUGHT_UP);
             List<String> topics = Stream.iterate(0, i -> i + 1)
                     .map(i -> i + "x".repeat(240))
@@ -108,6 +109,7 @@ class SlowCopyTest {
             assertThat(s.split().phase()).isEqualTo(Phase.DONE);
             assertThat(sizes).anyMatch(size -> size >= 160 << 10);
 
+            s.cluster.fakeLogs().hidesLiveEnds = false;
             s.destination().crash();
             s.destination().start();
             s.runTo(ProtocolStep.INHERITED);

@@ -13,7 +13,6 @@ import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
 import io.cleave.server.admin.Candidate.Standing;
 import io.cleave.server.config.Config;
-import io.cleave.server.config.Continuing;
 import io.cleave.server.config.Setting;
 import io.cleave.server.config.Shedding;
 import io.cleave.server.context.ProcessContext;
@@ -289,7 +288,7 @@ final class Term implements AutoCloseable {
                 config.number(Setting.FOUNDING_NODES),
                 config.number(Setting.HOT_ABOVE),
                 config.number(Setting.FOLLOW_ABOVE),
-                Continuing.FOLLOW_TOPICS,
+                CoordinatorSettings.USUAL_FOLLOW_TOPICS,
                 Shedding.IS_ON);
     }
 

@@ -26,7 +26,6 @@ import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Retention;
 import io.cleave.core.topic.TopicMemory;
 import io.cleave.server.config.Config;
-import io.cleave.server.config.Continuing;
 import io.cleave.server.config.Setting;
 import io.cleave.server.context.ProcessContext;
 import io.cleave.server.kafka.KafkaFront;
@@ -122,7 +121,6 @@ public final class NodeRole implements Monitored, AutoCloseable {
                 new KafkaBatchFormat());
         NodeSettings settings = NodeSettings.of(config.duration(Setting.LOG_LINGER), Retention.DEFAULT.grain())
                 .withMemory(TopicMemory.ofHeap(Runtime.getRuntime().maxMemory()))
-                .continuingLogs(Continuing.IS_ON)
                 .withRelayAbove(relayAbove(config))
                 .withRelayBytes(Limits.ofThisMachine(config.flag(Setting.SMALL)).relayedRequestBytes());
         node = new Node(info, settings, environment);
@@ -200,7 +198,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
     private static void warmUp() {
         try {
             new MachineCpu().awaitSpare(MAX_WARMUP_DELAY);
-            Invariant.check(JitWarmup.play(Continuing.IS_ON), "the warm-up's split lost an append");
+            Invariant.check(JitWarmup.play(), "the warm-up's split lost an append");
         } catch (InterruptedException closing) {
             Thread.currentThread().interrupt();
         }

@@ -78,7 +78,6 @@ public final class PendingRequests {
     private final FailureDetector failureDetector;
     private final PartitionLoads loads;
     private final LoadSurveys surveys;
-    private final boolean prefersFollowers;
     private final Membership membership;
     private final FormatUpgrade formats;
     private final OwnerPoll poll;
@@ -91,9 +90,7 @@ public final class PendingRequests {
             LoadSurveys surveys,
             FormatUpgrade formats,
             Membership membership,
-            Network network,
-            boolean prefersFollowers) {
-        this.prefersFollowers = prefersFollowers;
+            Network network) {
         poll = new OwnerPoll(time, network);
         this.membership = membership;
         this.formats = formats;
@@ -310,8 +307,8 @@ public final class PendingRequests {
                 .filter(answer -> index.table().isLive(parent.owner()))
                 .orElseThrow(() -> RefusedException.notYet(
                         "partition %d isn't being served just now; 'cleave status' says why".formatted(parent.id())));
-        OperatorAnswer.OfSplit plan = new SplitPlanner(request, parent, index, failureDetector, loads, prefersFollowers)
-                .plan(survey, draft.wallMillis());
+        OperatorAnswer.OfSplit plan =
+                new SplitPlanner(request, parent, index, failureDetector, loads).plan(survey, draft.wallMillis());
         if (!request.dryRun()) {
             Split split = plan.split();
             inTheWay.forEach(move -> draft.put(SplitEdits.ended(
@@ -389,7 +386,7 @@ public final class PendingRequests {
             return Optional.ofNullable(open);
         }
         String busy = "partition %d is part of %s".formatted(partition.id(), SplitEdits.name(open));
-        throw open.kind() == Split.Kind.REBALANCE
+        throw open.phase() == Phase.CUTOVER
                 ? RefusedException.notYet(busy + ", which is about to end; try again shortly")
                 : RefusedException.conflict(busy + "; wait for that to end, or abort it");
     }

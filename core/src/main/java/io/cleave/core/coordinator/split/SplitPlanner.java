@@ -42,17 +42,13 @@ public final class SplitPlanner {
     private final FailureDetector failureDetector;
     private final PartitionLoads loads;
     private final Placement placement;
-    private final boolean prefersFollowers;
 
-    /** @param prefersFollowers whether a destination that follows the source's log has the topics already */
     public SplitPlanner(
             OperatorRequest.Start request,
             Partition parent,
             TableIndex index,
             FailureDetector failureDetector,
-            PartitionLoads loads,
-            boolean prefersFollowers) {
-        this.prefersFollowers = prefersFollowers;
+            PartitionLoads loads) {
         this.request = request;
         this.parent = parent;
         this.index = index;
@@ -147,7 +143,7 @@ public final class SplitPlanner {
 
     /** Having the topics already is worth half the child's weight. */
     private Optional<Member> followerFor(Slice piece, List<Member> chosen) {
-        List<Member> lightestFirst = prefersFollowers ? placement.lightestFirst() : List.of();
+        List<Member> lightestFirst = placement.lightestFirst();
         Optional<Member> follower = lightestFirst.stream()
                 .filter(member ->
                         failureDetector.followedBy(member.incarnation()).equals(parent.owner())

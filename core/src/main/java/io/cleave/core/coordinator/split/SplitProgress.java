@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 
 /** What the destinations have reported of the open splits, and how long each has gone without progress. */
 public final class SplitProgress {
-    /** After an interruption, at most this much of a copy is repeated. */
+    /** After an interruption, at most this much of an operator's pace is waited for again. */
     private static final long RECORD_EVERY_MS = 250;
 
     private static final long RECORD_STALL_EVERY_MS = 1000;
@@ -128,7 +128,7 @@ public final class SplitProgress {
         List<Child> children = new ArrayList<>();
         for (Child child : split.children()) {
             CopyProgress report = watch.copies.get(child.partition());
-            // A new destination's log replaces the old one only once it holds as much.
+            // A new destination's count starts from nothing.
             boolean further = report != null && report.copied() >= Math.max(1, child.copied());
             children.add(report != null && further ? SplitEdits.withCopied(child, report.copied()) : child);
         }

@@ -11,8 +11,7 @@ import java.time.Duration;
  * @param foundingNodes how many nodes a new cluster waits for before it deals out the ring
  * @param hotAbove the appends a second from which a node's silence is acted on sooner; 0 is never
  * @param followAbove the appends a second from which another node follows a node's log; 0 is never
- * @param followTopics the topics from which a node's log has followers, however busy those are; 0 is never. It goes with {@code
- *     NodeSettings.continuesLogs}, and is off for the same reasons. See journal/serve-before-rewriting.md
+ * @param followTopics the topics from which a node's log has followers, however busy those are; 0 is never.
  * @param shedsLoad whether a slow or full owner loses its load unasked. It is off, for the reasons that {@code LoadShedder} gives
  */
 public record CoordinatorSettings(
@@ -24,6 +23,9 @@ public record CoordinatorSettings(
         int followAbove,
         int followTopics,
         boolean shedsLoad) {
+    /** A log with fewer topics is replayed in about the time that it takes to close it. */
+    public static final int USUAL_FOLLOW_TOPICS = 20_000;
+
     public CoordinatorSettings(
             Duration nodeTimeout,
             Duration grace,

@@ -40,7 +40,7 @@ public final class SplitEdits {
                 child.partition(),
                 child.range(),
                 child.destination(),
-                child.destination(),
+                child.stagedIn(),
                 child.topics(),
                 copied,
                 child.load());

@@ -1,6 +1,5 @@
 package io.cleave.core.node.handover;
 
-import io.cleave.core.item.ItemMap;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.metrics.LatencyTotal;
 import io.cleave.core.node.recovery.Checkpointer;
@@ -13,6 +12,7 @@ import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.NodeSettings;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.node.state.Stage;
+import io.cleave.core.node.state.Transfer;
 import io.cleave.core.ordering.Tenure;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Handover;
@@ -25,7 +25,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -92,6 +91,11 @@ public final class HandoverDestination {
                 next.put(partition.id(), new Task(intake, () -> intake.claim(partition), local));
             }
         }
+        tasks.forEach((partition, task) -> {
+            if (!next.containsKey(partition)) {
+                task.intake().leaveSource();
+            }
+        });
         tasks = next;
         state.stages.values().stream()
                 .filter(stage -> !next.containsKey(stage.partition))
@@ -105,7 +109,7 @@ public final class HandoverDestination {
 
     public void receive(Handover message) {
         for (Task task : tasks.values()) {
-            task.intake().receive(message, this::cutIfFull);
+            task.intake().receive(message);
         }
     }
 
@@ -127,8 +131,7 @@ public final class HandoverDestination {
             if (owned != null && task.intake().isReady()) {
                 each.remove();
                 Partition partition = owned.partition();
-                Intake intake = task.intake();
-                intake.estate().ifPresentOrElse(estate -> serve(owned, estate, intake), () -> adopt(owned, intake));
+                take(owned, task.intake().estate(), task.intake().pauseMicros());
                 wakeAt = state.continuations.oldest().isPresent()
                         ? environment.clock().nanos()
                         : wakeAt;
@@ -140,15 +143,15 @@ public final class HandoverDestination {
         return Math.min(wakeAt, shared.continued().step());
     }
 
-    /** Whether the lease holder is following a copy's progress. */
+    /** Whether the lease holder is following a hand-over's progress. */
     public boolean isTaking() {
         return !state.stages.isEmpty()
                 || (!tasks.isEmpty()
                         && tasks.values().stream()
-                                .anyMatch(task -> task.intake().followsLog()));
+                                .anyMatch(task -> task.intake().hasLiveSource()));
     }
 
-    /** An heir may take in hundreds of partitions at once, and a chunk of each would be more than an entry can hold. */
+    /** An heir may take in hundreds of partitions at once, and a step of each would be more than an entry can hold. */
     private void cutIfFull() {
         if (state.log.isFull()) {
             checkpointer.cutEntry();
@@ -183,31 +186,25 @@ public final class HandoverDestination {
         return milestones;
     }
 
-    /**
-     * Serving needn't wait for ADOPT to be durable: appends follow it in the same log, and they wait for themselves.
-     */
-    private void adopt(LocalPartition local, Intake intake) {
-        long pauseMicros = intake.pauseMicros();
-        Partition partition = local.partition();
-        HashRange range = partition.range();
-        state.log
-                .begin(RecordKind.ADOPT)
-                .varint(partition.id())
-                .varint(partition.epoch())
-                .int64(range.first())
-                .int64(range.last());
-        state.log.end();
-        state.transfers.adopted(partition, intake.adoption(), state.table());
-        Stage stage = Objects.requireNonNull(state.stages.remove(partition.id()));
-        take(local, stage.topics, stage.unrecordedUntilNanos(), pauseMicros);
-        local.written();
-        checkpointer.adopted(range);
-        reportWhenDurable(local, pauseMicros);
+    private void take(LocalPartition local, Estate estate, long pauseMicros) {
+        if (state.stages.remove(local.partition().id()) == null) {
+            continueLogs(local, estate, pauseMicros);
+        } else {
+            adoptStage(local, estate, pauseMicros);
+        }
+        state.topics.paste(local.partition().range(), estate.items());
+        state.log.expedite();
+        local.taken();
+        long now = environment.clock().nanos();
+        long recordedFor = estate.recordedForNanos();
+        state.tenures.adopted(local, recordedFor == Long.MAX_VALUE ? Tenure.NEVER : now - recordedFor, now);
+        if (pauseMicros > 0) {
+            pauses.record(pauseMicros * 1000, 1);
+        }
     }
 
     /** The adoption follows once the {@link Rewriter} has been over the range. Until then the lineage keeps the earlier logs. */
-    private void serve(LocalPartition local, Estate estate, Intake intake) {
-        long pauseMicros = intake.pauseMicros();
+    private void continueLogs(LocalPartition local, Estate estate, long pauseMicros) {
         Partition partition = local.partition();
         state.log.raiseFormatLevel(estate.items().formatLevel());
         state.log.stampAfter(estate.lastStamp());
@@ -222,22 +219,26 @@ public final class HandoverDestination {
                         estate.lastStamp(),
                         state.log.entriesCut()),
                 () -> reportWhenDurable(local, pauseMicros));
-        long recordedFor = estate.recordedForNanos();
-        long unrecordedUntil = recordedFor == Long.MAX_VALUE
-                ? Tenure.NEVER
-                : environment.clock().nanos() - recordedFor;
-        take(local, estate.items(), unrecordedUntil, pauseMicros);
         environment.events().accept("serves partition " + partition.id() + " at epoch " + partition.epoch());
     }
 
-    private void take(LocalPartition local, ItemMap items, long unrecordedUntilNanos, long pauseMicros) {
-        state.topics.paste(local.partition().range(), items);
-        state.log.expedite();
-        local.taken();
-        state.tenures.adopted(local, unrecordedUntilNanos, environment.clock().nanos());
-        if (pauseMicros > 0) {
-            pauses.record(pauseMicros * 1000, 1);
-        }
+    /** Serving needn't wait for ADOPT to be durable: appends follow it in the same log, and they wait for themselves. */
+    private void adoptStage(LocalPartition local, Estate estate, long pauseMicros) {
+        Partition partition = local.partition();
+        HashRange range = partition.range();
+        state.log
+                .begin(RecordKind.ADOPT)
+                .varint(partition.id())
+                .varint(partition.epoch())
+                .int64(range.first())
+                .int64(range.last());
+        state.log.end();
+        var adoption = new Transfer.Adoption(
+                partition.id(), estate.epoch(), estate.items().newestStamp());
+        state.transfers.adopted(partition, adoption, state.table());
+        local.written();
+        checkpointer.adopted(range);
+        reportWhenDurable(local, pauseMicros);
     }
 
     private void reportWhenDurable(LocalPartition local, long pauseMicros) {

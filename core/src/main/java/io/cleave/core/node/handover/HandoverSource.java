@@ -20,11 +20,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executor;
 
-/** Answers pulls. It keeps nothing about a copy, so its heir can answer the next pull just as well. */
+/** Answers pulls, and seals when one asks it to. It keeps nothing about them. */
 public final class HandoverSource {
     /** Its buffers then stay below 256 KB, from where on an allocation can stall the node's thread under ZGC. */
-    static final int CHUNK_BYTES = 160 << 10;
+    private static final int CHUNK_BYTES = 160 << 10;
 
     private static final int MAX_EARLY_PULLS = 4096;
 
@@ -64,7 +65,9 @@ public final class HandoverSource {
             state.log.afterDurable(() -> environment.watcher().left(range));
         }
         if (pull.limit() == 0) {
-            state.log.afterDurable(() -> answerWithoutTopics(from, pull));
+            // A greeting only shows that the link works, so a slow log mustn't delay its answer.
+            Executor when = pull.seal() ? state.log::afterDurable : Runnable::run;
+            when.execute(() -> answerWithoutTopics(from, pull));
             return;
         }
         Handover.Chunk chunk = gather(pull, local);
@@ -101,7 +104,7 @@ public final class HandoverSource {
         ByteWriter changes = new ByteWriter(0);
         long nowNanos = environment.clock().nanos();
         ItemRun run = new ItemRun(out, state.log.formatLevel(), CHUNK_BYTES, pull.limit(), (item, stamp) -> {
-            state.tenures.advanceChanges(item, stamp, nowNanos);
+            state.tenures.advanceChanges(item, nowNanos);
             if (state.log.formatLevel() < FormatLevel.SECOND && item.hasChanges()) {
                 item.writeChanges(changes.int64(item.hash()));
             }

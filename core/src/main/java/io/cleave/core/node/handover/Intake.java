@@ -1,19 +1,16 @@
 package io.cleave.core.node.handover;
 
 import io.cleave.core.Units;
-import io.cleave.core.item.ItemMap;
 import io.cleave.core.lifecycle.Losses;
 import io.cleave.core.node.recovery.Checkpointer;
 import io.cleave.core.node.recovery.ContinuedReplays;
 import io.cleave.core.node.recovery.Estate;
 import io.cleave.core.node.recovery.Replay;
 import io.cleave.core.node.recovery.ReplayCache;
-import io.cleave.core.node.state.CopyCursor;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.NodeSettings;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.node.state.Stage;
-import io.cleave.core.node.state.Transfer;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Handover;
 import io.cleave.core.ring.HashRange;
@@ -23,7 +20,6 @@ import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Tenure;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -35,17 +31,14 @@ import org.jspecify.annotations.Nullable;
  * Brings in one partition, whether for a split, a move or a failover.
  *
  * <ul>
- *   <li>Before cutover it follows the source's log, or copies from the source, resuming an evicted destination's copy if it can.
+ *   <li>Before cutover it only keeps up with the {@link LiveSource}, so an abort has nothing to undo.
  *   <li>Once the table gives it the partition, it takes the newest log in the lineage that holds it, and applies any later ones
- *       that continue that. If it is a live source's, it asks for a seal first. If it is closed, whatever was staged is dropped.
+ *       that continue that. If it is a live source's, it asks for a seal first.
  * </ul>
  *
- * It ends with an {@link Estate} that can be served at once, or else with the whole range staged in our own log.
+ * It ends with an {@link Estate}. If our log may not continue the earlier ones, it has also staged that in our log.
  */
 final class Intake {
-    /** A copy can be made again, so an unreadable one isn't waited for long. */
-    private static final long RESUME_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
-
     /** What all of an owner's intakes use. */
     record Shared(
             OwnerState state,
@@ -61,17 +54,12 @@ final class Intake {
     private final NodeEnvironment environment;
     private final ReplayCache replayCache;
     private final RewriteWindow window;
-    private final int chunkTopics;
     private final long partition;
     private final HashRange range;
-    private final long startedAtNanos;
-    private final boolean continuesLogs;
-    private CopyPace pace;
 
-    private @Nullable MetadataCopy copy;
-    private @Nullable SourceLog sourceLog;
+    private @Nullable LiveSource live;
 
-    /** The items, from when the first log has been read until they are served or staged. */
+    /** The items, once the first log has been read, except while a later one is being applied. */
     private @Nullable Estate estate;
 
     /** The logs that have yet to be applied to those. */
@@ -79,7 +67,7 @@ final class Intake {
 
     private ContinuedReplays.@Nullable Job applying;
 
-    /** What is left to write of a stage that came from a log. */
+    /** What is left to write of the stage. */
     private @Nullable HashRange unwritten;
 
     private long stepsDone;
@@ -91,8 +79,6 @@ final class Intake {
 
     private boolean mayContinue;
     private long lackingBytes;
-    private long sourceEpoch;
-    private @Nullable CopyCursor resumeFrom;
 
     Intake(Shared shared, long partition, HashRange range) {
         this.shared = shared;
@@ -102,31 +88,17 @@ final class Intake {
         environment = shared.environment();
         replayCache = shared.replayCache();
         window = shared.window();
-        chunkTopics = shared.settings().chunkTopics();
-        continuesLogs = shared.settings().continuesLogs() && state.table().formatLevel() >= FormatLevel.SEVENTH;
-        pace = CopyPace.fullSpeed(chunkTopics);
-        startedAtNanos = environment.clock().nanos();
     }
 
     /** A step before cutover. Returns when to be called again. */
     long prepare(Split split, Child child) {
-        if (continuesLogs) {
-            if (!state.table().isLive(split.source())) {
-                sourceLog = null;
-                return Long.MAX_VALUE;
-            }
-            SourceLog log = logOf(split.source());
-            log.prepare(split, child);
-            return log.wakeAtNanos();
-        }
-        if (!state.stages.containsKey(partition) && !resume(child.stagedIn())) {
+        if (!state.table().isLive(split.source())) {
+            leaveSource();
             return Long.MAX_VALUE;
         }
-        if (copy == null) {
-            pace = CopyPace.of(split, child, chunkTopics);
-        }
-        double operatorsPace = split.terms().topicsPerSecond() * CopyPace.shareOf(split, child);
-        return rewrite() ? copy().step(split.source(), false, operatorsPace) : nextRewriteNanos();
+        LiveSource source = liveSource(split.source());
+        source.prepare(split, child);
+        return source.wakeAtNanos();
     }
 
     /** A step once the table has given us the partition. Returns when to be called again. */
@@ -140,13 +112,11 @@ final class Intake {
         if (!applyLinks()) {
             return Long.MAX_VALUE;
         }
-        if (estate != null && !mayContinue) {
-            restage(estate.items(), estate.lastStamp(), estate.recordedForNanos());
-            sourceEpoch = estate.epoch();
-            estate = null;
+        if (estate != null && !mayContinue && !state.stages.containsKey(partition)) {
+            stage(estate);
         }
         rewrite();
-        return nextRewriteNanos();
+        return unwritten != null && window.isOpen() ? environment.clock().nanos() : Long.MAX_VALUE;
     }
 
     private long takeRoot(Partition owned) {
@@ -155,14 +125,14 @@ final class Intake {
         boolean isSourceLive = state.table().isLive(source);
         if (!isSourceLive) {
             closedLineage = lineage;
-            sourceLog = null;
+            leaveSource();
             // Later logs seldom hold an adoption, so the first isn't left until they have been read.
             replayCache.fetch(source, range);
         }
         LineageCheck.Descent descent =
                 new LineageCheck(owned, state.table(), replayCache).descent().orElse(null);
         if (descent == null) {
-            return isSourceLive && continuesLogs ? logOf(source).readAhead() : Long.MAX_VALUE;
+            return isSourceLive ? liveSource(source).readAhead() : Long.MAX_VALUE;
         }
         Tenure root = descent.root();
         if (!state.table().isLive(root.holder())) {
@@ -173,24 +143,30 @@ final class Intake {
             }
             return Long.MAX_VALUE;
         }
-        if (!continuesLogs && descent.links().isEmpty()) {
-            sourceEpoch = root.epoch();
-            resumeAfter(lineage.subList(1, lineage.size()));
-            return rewrite() ? copy().step(source, true, 0) : nextRewriteNanos();
-        }
-        SourceLog log = logOf(source);
-        Replay sealed = log.sealed();
+        LiveSource giver = liveSource(source);
+        Estate sealed = giver.sealed(root.epoch());
         if (sealed != null) {
-            inherit(sealed.cutOff(range, root.epoch()), descent, owned);
+            inherit(sealed, descent, owned);
+            mayContinue &= giver.agreesWithLog();
+            giver.dropPull();
         }
-        return log.wakeAtNanos();
+        return giver.wakeAtNanos();
     }
 
-    private SourceLog logOf(Incarnation source) {
-        if (sourceLog == null || !sourceLog.source.equals(source)) {
-            sourceLog = new SourceLog(state, environment, replayCache, source, partition, range);
+    private LiveSource liveSource(Incarnation source) {
+        if (live == null || !live.link.source.equals(source)) {
+            leaveSource();
+            live = new LiveSource(shared, source, partition, range);
         }
-        return sourceLog;
+        return live;
+    }
+
+    /** Drops whatever it has got from a live source. */
+    void leaveSource() {
+        if (live != null) {
+            live.dropPull();
+            live = null;
+        }
     }
 
     private void inherit(Estate root, LineageCheck.Descent descent, Partition owned) {
@@ -199,7 +175,7 @@ final class Intake {
         inherited = true;
         // Our own log can't both hold a range as it was sealed, and continue it. And a log that may have been
         // damaged mustn't be what later acknowledgements rest on.
-        mayContinue = continuesLogs
+        mayContinue = state.table().formatLevel() >= FormatLevel.SEVENTH
                 && !owned.isGivenBy(state.self)
                 && !root.isDamaged()
                 && Losses.acceptedDuring(descent.root().holder(), state.table()) == 0
@@ -234,14 +210,9 @@ final class Intake {
         return applying == null;
     }
 
-    /** Once it is ready: what to serve before it is rewritten, unless it is staged. */
-    Optional<Estate> estate() {
-        return Optional.ofNullable(estate);
-    }
-
-    /** Once it is ready, and staged. */
-    Transfer.Adoption adoption() {
-        return new Transfer.Adoption(partition, sourceEpoch, stage().topics.newestStamp());
+    /** Once it is ready. */
+    Estate estate() {
+        return Objects.requireNonNull(estate);
     }
 
     /** Its range, for as long as a log may have to be read for it. */
@@ -250,26 +221,24 @@ final class Intake {
     }
 
     boolean isReady() {
-        return inherited ? applying == null && unwritten == null : copy != null && copy.isComplete();
+        return inherited && applying == null && unwritten == null;
     }
 
     boolean isCaughtUp() {
-        return liveProgress().filter(Control.CopyProgress::caughtUp).isPresent();
+        return live != null && live.mayBeCutOver();
     }
 
-    boolean followsLog() {
-        return sourceLog != null;
+    boolean hasLiveSource() {
+        return live != null;
     }
 
     long pauseMicros() {
-        return sourceLog != null ? sourceLog.pauseMicros() : copy == null ? 0 : copy.pauseMicros();
+        return live == null ? 0 : live.link.pauseMicros();
     }
 
-    void receive(Handover message, Runnable afterEach) {
-        if (copy != null && message instanceof Handover.Chunk chunk) {
-            copy.receive(chunk, afterEach);
-        } else if (sourceLog != null && message instanceof Handover.Reached reached) {
-            sourceLog.receive(reached);
+    void receive(Handover answer) {
+        if (live != null) {
+            live.receive(answer);
         }
     }
 
@@ -286,13 +255,7 @@ final class Intake {
             return Optional.of(
                     new Control.CopyProgress(partition, 0, steps, false, failedReads, lackingBytes, failure));
         }
-        return liveProgress();
-    }
-
-    private Optional<Control.CopyProgress> liveProgress() {
-        return sourceLog != null
-                ? Optional.of(sourceLog.progress())
-                : Optional.ofNullable(copy).map(MetadataCopy::progress);
+        return Optional.ofNullable(live).map(LiveSource::progress);
     }
 
     private boolean hasMemoryFor(Replay replay) {
@@ -306,76 +269,22 @@ final class Intake {
         return lacking == 0;
     }
 
-    /** Returns false while an earlier destination's log is worth waiting for. */
-    private boolean resume(Incarnation stagedIn) {
-        if (stagedIn.equals(Incarnation.NONE) || state.table().isLive(stagedIn)) {
-            return true;
-        }
-        Replay replay = replayCache.replayOf(stagedIn, range);
-        if (replay == null) {
-            return environment.clock().nanos() - startedAtNanos > RESUME_TIMEOUT_NANOS;
-        }
-        takeCopyFrom(replay);
-        return true;
-    }
-
-    /** Destinations that died after cutover without adopting. Writers wait meanwhile, so the newest copy isn't made again. */
-    private void resumeAfter(List<Tenure> destinations) {
-        for (int i = destinations.size() - 1; i >= 0 && !state.stages.containsKey(partition); i--) {
-            takeCopyFrom(Objects.requireNonNull(
-                    replayCache.replayOf(destinations.get(i).holder(), range)));
-        }
-    }
-
-    private void takeCopyFrom(Replay replay) {
-        replay.takeStage(partition).ifPresent(staged -> {
-            restage(staged.topics(), replay.lastStamp(), replay.recordedForNanos());
-            resumeFrom = staged.cursor();
-        });
-    }
-
-    private void restage(ItemMap topics, long lastStamp, long recordedForNanos) {
-        state.log.stampAfter(lastStamp);
-        Stage stage = new Stage(partition, range, topics, state.log);
-        stage.recordedFor(recordedForNanos, environment.clock().nanos());
-        state.stages.put(partition, stage);
+    private void stage(Estate whole) {
+        state.log.stampAfter(whole.lastStamp());
+        state.stages.put(partition, new Stage(partition, range, whole.items(), state.log));
         unwritten = range;
-        copy = null;
     }
 
-    /** Writes more of a stage that came from a log, and returns whether all of it is written. */
-    private boolean rewrite() {
-        if (unwritten != null && mayRewrite()) {
-
+    /** Writes more of the stage. */
+    private void rewrite() {
+        if (unwritten != null && window.isOpen()) {
             long before = state.log.bytesAdded();
-            long through = stage().writeSome(unwritten.first(), window.stepBytes);
+            Stage stage = Objects.requireNonNull(state.stages.get(partition));
+            long through = stage.writeSome(unwritten.first(), window.stepBytes);
             shared.checkpointer().inherited(state.log.bytesAdded() - before);
             unwritten = through == range.last() ? null : new HashRange(through + 1, range.last());
-
             stepsDone++;
             window.added(state.log.bytesAdded() - before);
         }
-        return unwritten == null;
-    }
-
-    private boolean mayRewrite() {
-        return unwritten != null && window.isOpen();
-    }
-
-    private long nextRewriteNanos() {
-        return mayRewrite() ? environment.clock().nanos() : Long.MAX_VALUE;
-    }
-
-    private MetadataCopy copy() {
-        if (copy == null) {
-            CopyCursor cursor = Objects.requireNonNullElse(resumeFrom, CopyCursor.atStartOf(range));
-            stage().reached(cursor);
-            copy = new MetadataCopy(state, environment, chunkTopics, pace, stage(), cursor);
-        }
-        return copy;
-    }
-
-    private Stage stage() {
-        return state.stages.computeIfAbsent(partition, id -> new Stage(id, range, new ItemMap(), state.log));
     }
 }

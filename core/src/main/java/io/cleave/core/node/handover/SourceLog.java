@@ -1,190 +1,126 @@
 package io.cleave.core.node.handover;
 
+import io.cleave.core.node.recovery.Estate;
 import io.cleave.core.node.recovery.Replay;
 import io.cleave.core.node.recovery.ReplayCache;
 import io.cleave.core.node.recovery.ReplayCache.Followed;
 import io.cleave.core.node.recovery.ReplayCache.Need;
 import io.cleave.core.node.state.NodeEnvironment;
-import io.cleave.core.node.state.OwnerState;
-import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Handover;
-import io.cleave.core.ring.HashRange;
-import io.cleave.core.table.Child;
-import io.cleave.core.table.Incarnation;
-import io.cleave.core.table.Member;
-import io.cleave.core.table.Split;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gets a range from the log of the live node that serves it. That node is asked only to seal, and to say how far its log had come
  * then. It keeps the sealed range in its checkpoints until the table records an adoption, so any later end of its log will do too.
+ *
+ * <p>Until then it is greeted, which opens the link that the seal will need, and gives the source's relays their tickets.
  */
-final class SourceLog {
+final class SourceLog implements Supply {
     private static final long RESEND_NANOS = Duration.ofMillis(100).toNanos();
 
-    final Incarnation source;
-
-    private final OwnerState state;
+    private final SourceLink link;
     private final NodeEnvironment environment;
     private final ReplayCache replayCache;
-    private final long partition;
-    private final HashRange range;
     private final long greetingId;
     private final long sealId;
 
+    /** As of the last step, unless it was being read. */
+    private @Nullable Replay replay;
+
     private long sentAtNanos = Long.MIN_VALUE / 2;
-    private long wakeAtNanos;
-    private long turnsWaited;
     private long bytesReplayed;
     private long topics;
     private long countedAt;
     private long lackingBytes;
     private boolean isCaughtUp;
-
-    /** How many topics an operator's pace has let through, or -1 before the first step. */
-    private double allowed = -1;
-
-    private long allowedAtNanos;
-
     private boolean hasAskedForSeal;
-    private long sealAskedAtNanos;
 
     /** The entries that hold all the range's changes, or 0 until the source has sealed. */
     private long sealedAt;
 
-    SourceLog(
-            OwnerState state,
-            NodeEnvironment environment,
-            ReplayCache replayCache,
-            Incarnation source,
-            long partition,
-            HashRange range) {
-        this.state = state;
+    SourceLog(SourceLink link, NodeEnvironment environment, ReplayCache replayCache) {
+        this.link = link;
         this.environment = environment;
         this.replayCache = replayCache;
-        this.source = source;
-        this.partition = partition;
-        this.range = range;
         greetingId = environment.random().nextLong();
         sealId = environment.random().nextLong();
     }
 
-    /** A step before cutover. The greetings open the link that the seal will need, and give the source's relays their tickets. */
-    void prepare(Split split, Child child) {
-        pace(split.terms().topicsPerSecond() * CopyPace.shareOf(split, child), child);
-        follow(split.terms().held() || isPaced() ? Need.LATER : Need.SOON);
-        sendIfDue(false);
-    }
-
-    /** A step after cutover that asks for no seal. Returns when to be called again. */
-    long readAhead() {
-        allowed = Double.POSITIVE_INFINITY;
-        follow(Need.NOW);
-        return wakeAtNanos;
-    }
-
-    /** A step after cutover. Returns null until the source has sealed and its log has been read that far. */
-    @Nullable
-    Replay sealed() {
-        allowed = Double.POSITIVE_INFINITY;
-        Replay replay = follow(Need.NOW);
-        if (!hasAskedForSeal && isCaughtUp) {
-            hasAskedForSeal = true;
-            sealAskedAtNanos = environment.clock().nanos();
-            sentAtNanos = sealAskedAtNanos - RESEND_NANOS;
+    @Override
+    public long step(Need need, boolean maySeal) {
+        long wakeAt = follow(need);
+        if (sealedAt > 0) {
+            return wakeAt;
         }
-        if (awaitsSeal()) {
-            sendIfDue(true);
+        long now = environment.clock().nanos();
+        boolean asksFirst = maySeal && isCaughtUp && !hasAskedForSeal;
+        hasAskedForSeal |= asksFirst;
+        if (asksFirst || now - sentAtNanos >= RESEND_NANOS) {
+            sentAtNanos = now;
+            link.send(hasAskedForSeal ? sealId : greetingId, link.range, 0, 0, hasAskedForSeal);
         }
-        return replay != null && sealedAt > 0 && replay.reaches(sealedAt) && lackingBytes == 0 ? replay : null;
+        return Math.min(wakeAt, sentAtNanos + RESEND_NANOS);
     }
 
-    /** After a step. */
-    long wakeAtNanos() {
-        return wakeAtNanos;
+    private long follow(Need need) {
+        Followed followed = replayCache.follow(link.source, link.range, need, sealedAt);
+        replay = followed.replay();
+        if (replay != null && replay.next() != countedAt && sealedAt == 0) {
+            countedAt = replay.next();
+            topics = replay.topicCount(link.range);
+        }
+        lackingBytes = replay == null ? lackingBytes : replayCache.lackingBytes(replay, link.range);
+        isCaughtUp = followed.isCaughtUp() && lackingBytes == 0;
+        bytesReplayed = followed.bytes();
+        return followed.wakeAtNanos();
     }
 
-    void receive(Handover.Reached answer) {
-        if (answer.id() == sealId && awaitsSeal()) {
-            sealedAt = answer.entries();
-            environment.logs().learn(answer.starts());
+    @Override
+    public void receive(Handover answer) {
+        if (answer instanceof Handover.Reached reached && (reached.id() == greetingId || reached.id() == sealId)) {
+            link.heard();
+            if (reached.id() == sealId && awaitsSeal()) {
+                sealedAt = reached.entries();
+                environment.logs().learn(reached.starts());
+            }
         }
     }
 
-    long pauseMicros() {
-        return hasAskedForSeal ? (environment.clock().nanos() - sealAskedAtNanos) / 1000 : 0;
+    @Override
+    public boolean isCaughtUp() {
+        return isCaughtUp;
     }
 
-    Control.CopyProgress progress() {
-        return new Control.CopyProgress(
-                partition,
-                (long) Math.max(0, Math.min(topics, allowed)),
-                turnsWaited + bytesReplayed,
-                isCaughtUp && !isPaced(),
-                0,
-                lackingBytes,
-                "",
-                awaitsSeal(),
-                false);
+    @Override
+    public boolean isWaiting() {
+        return !isCaughtUp || sealedAt > 0;
     }
 
-    private boolean awaitsSeal() {
+    @Override
+    public long work() {
+        return bytesReplayed;
+    }
+
+    @Override
+    public long topics() {
+        return topics;
+    }
+
+    /** Straight after a step. */
+    @Override
+    public @Nullable Estate takeSealed(long epoch) {
+        return replay != null && sealedAt > 0 && replay.reaches(sealedAt) && lackingBytes == 0
+                ? replay.cutOff(link.range, epoch)
+                : null;
+    }
+
+    /** Whether it lacks only the end of the source's log, which a fence fixes as well as a seal does. */
+    boolean awaitsSeal() {
         return hasAskedForSeal && sealedAt == 0;
     }
 
-    private @Nullable Replay follow(Need need) {
-        Followed followed = replayCache.follow(source, range, need, sealedAt);
-        Replay replay = followed.replay();
-        if (replay != null && replay.next() != countedAt) {
-            countedAt = replay.next();
-            topics = sealedAt > 0 ? topics : replay.topicCount(range);
-        }
-        lackingBytes = replay == null ? lackingBytes : replayCache.lackingBytes(replay, range);
-        isCaughtUp = followed.isCaughtUp() && lackingBytes == 0;
-        turnsWaited += isCaughtUp && isPaced() ? 1 : 0;
-        bytesReplayed = followed.bytes();
-        wakeAtNanos = followed.wakeAtNanos();
-        return replay;
-    }
-
-    /** The source does no work that a pace could spare it, so a pace only puts the cutover off. */
-    private void pace(double topicsPerSecond, Child child) {
-        long now = environment.clock().nanos();
-        if (topicsPerSecond == 0) {
-            allowed = Double.POSITIVE_INFINITY;
-        } else {
-            allowed = allowed < 0 ? child.copied() : allowed + topicsPerSecond * (now - allowedAtNanos) / 1e9;
-        }
-        allowedAtNanos = now;
-        // Once it has let all through, topics that are born later don't hold the cutover up.
-        allowed = isCaughtUp && !isPaced() ? Double.POSITIVE_INFINITY : allowed;
-    }
-
-    private boolean isPaced() {
-        return allowed < topics;
-    }
-
-    private void sendIfDue(boolean seal) {
-        long now = environment.clock().nanos();
-        Member member = state.table().member(source.node());
-        if (now - sentAtNanos >= RESEND_NANOS && member != null) {
-            sentAtNanos = now;
-            environment
-                    .network()
-                    .send(
-                            member.info().peer(),
-                            new Handover.Pull(
-                                    seal ? sealId : greetingId,
-                                    state.self,
-                                    state.table().version(),
-                                    partition,
-                                    range,
-                                    0,
-                                    0,
-                                    seal,
-                                    now));
-        }
-        wakeAtNanos = Math.min(wakeAtNanos, sentAtNanos + RESEND_NANOS);
+    long lackingBytes() {
+        return lackingBytes;
     }
 }

@@ -1,6 +1,6 @@
 /**
- * Moves topics' metadata between nodes. {@code HandoverSource} answers pulls. {@code HandoverDestination} runs an {@code Intake} for
- * each range that is on its way in, which gets it from a live node by a {@code MetadataCopy}, or from a failed one by a
- * replay. If it continues logs, it follows a live node's {@code SourceLog} instead, serves at once, and leaves the rest to the {@code Rewriter}.
+ * Brings partitions to their new owners. {@code HandoverDestination} runs an {@code Intake} for each range that is on its way in. That
+ * gets the items from a {@code LiveSource}, by its {@code SourceLog} or by a {@code SourcePull}, or from a failed one by a replay. They
+ * are served at once, and the {@code Rewriter} then writes them into the new owner's log. {@code HandoverSource} is the other end.
  */
 package io.cleave.core.node.handover;

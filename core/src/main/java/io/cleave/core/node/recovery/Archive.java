@@ -28,6 +28,9 @@ final class Archive {
     /** Whether the replay was begun for just the ranges that are on their way here. */
     boolean isForIncoming;
 
+    /** Whether a follower or a warning has asked for it too. */
+    boolean isShared;
+
     Archive(Incarnation writer) {
         replay = new Replay(writer.logId(), List.of());
     }

@@ -256,8 +256,6 @@ public final class Checkpointer {
             }
             sweeps.addFirst(
                     new Sweep(stage, new HashRange(through + 1, sweep.left().last())));
-        } else if (stage != null) {
-            stage.writeCursor();
         }
     }
 
@@ -277,9 +275,10 @@ public final class Checkpointer {
             if (item instanceof Topic topic
                     && !state.hasSealed(topic.hash())
                     && topic.forgetIdleProducers(wallMillis, nowNanos)) {
-                state.topics.put(topic, stamp);
+                // For the same reason, whoever has pulled the topic must pull it again.
+                state.topics.put(topic, state.mayBeCopying(topic.hash()) ? log.stamp() : stamp);
             }
-            state.tenures.advanceChanges(item, stamp, nowNanos);
+            state.tenures.advanceChanges(item, nowNanos);
             if (item.isDeleted() && tombstones.drops(item)) {
                 spentTombstones.add(item);
             }

@@ -15,9 +15,6 @@ import java.util.List;
 public final class LogFollower {
     private static final long READ_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
 
-    /** A replay that nobody asks for is dropped after a few seconds. */
-    private static final long LONGEST_REST_NANOS = Duration.ofSeconds(1).toNanos();
-
     /** It outlasts a change of lease holder, which is when a follower saves the most. */
     private static final long ORDER_LIFE_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -27,8 +24,7 @@ public final class LogFollower {
     private final OwnerState state;
     private final NodeEnvironment environment;
     private final ReplayCache replayCache;
-    private final boolean goesByTable;
-    private Control.Follow order = Control.Follow.NOBODY;
+    private Incarnation writer = Incarnation.NONE;
     private long orderedAtNanos;
     private long restartedAtNanos;
     private long nextReadNanos;
@@ -36,9 +32,7 @@ public final class LogFollower {
 
     private FollowedRanges ranges = new FollowedRanges(Incarnation.NONE, 0);
 
-    /** @param goesByTable whether the table says what to follow, so that the replay outlasts the writer's hand-overs */
-    public LogFollower(OwnerState state, NodeEnvironment environment, ReplayCache replayCache, boolean goesByTable) {
-        this.goesByTable = goesByTable;
+    public LogFollower(OwnerState state, NodeEnvironment environment, ReplayCache replayCache) {
         this.state = state;
         this.environment = environment;
         this.replayCache = replayCache;
@@ -46,7 +40,7 @@ public final class LogFollower {
 
     /** {@code NONE} if it follows nobody. */
     public Incarnation writer() {
-        return order.writer();
+        return writer;
     }
 
     public void follow(Control.Follow newOrder) {
@@ -62,13 +56,13 @@ public final class LogFollower {
                                     ? "no longer follows the log of " + writer()
                                     : "follows the log of " + newOrder.writer());
         }
-        order = newOrder;
+        writer = newOrder.writer();
     }
 
-    /** A warning names the ranges that matter now. Asking for other ones in turn would restart the replay each time. */
+    /** The coordinator doesn't renew the order while the writer is silent, but warns instead. */
     public void warned(Control.Suspected warning) {
-        if (warning.suspect().equals(writer())) {
-            follow(new Control.Follow(writer(), warning.ranges()));
+        if (warning.suspect().equals(writer)) {
+            orderedAtNanos = environment.clock().nanos();
         }
     }
 
@@ -89,10 +83,7 @@ public final class LogFollower {
             replayCache.discardReadAhead(writer());
         }
         nextReadNanos = nowNanos + READ_INTERVAL_NANOS;
-        Runnable whenRead = () -> readEnded(nowNanos);
-        reading = goesByTable
-                ? replayCache.standBy(writer(), followTable(nowNanos), whenRead)
-                : replayCache.keepUp(writer(), order.ranges(), whenRead);
+        reading = replayCache.standBy(writer(), followTable(nowNanos), () -> reading = false);
         return nextReadNanos;
     }
 
@@ -102,15 +93,6 @@ public final class LogFollower {
             ranges.givenAway().clear();
         }
         return needed;
-    }
-
-    /** It rests for as long as it read, so a log that is too fast to follow doesn't keep its bookies busy all the time.
-     * A standing follower doesn't, since a large log's replay is worth most just when the log is fastest. */
-    private void readEnded(long beganAtNanos) {
-        long now = environment.clock().nanos();
-        reading = false;
-        long restNanos = goesByTable ? 0 : Math.min(now - beganAtNanos, LONGEST_REST_NANOS);
-        nextReadNanos = Math.max(nextReadNanos, now + restNanos);
     }
 
     private boolean isWriterBuried() {

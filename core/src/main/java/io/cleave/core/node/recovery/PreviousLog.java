@@ -1,13 +1,10 @@
 package io.cleave.core.node.recovery;
 
 import io.cleave.core.ring.HashRange;
-import io.cleave.core.table.Child;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Partition;
-import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -15,7 +12,7 @@ import java.util.List;
  * here. The node closes and replays it without being asked, so after a full restart all logs are closed side by side,
  * and the coordinator finds that work done. The table has evicted the writer, so no healthy log is fenced.
  *
- * @param ranges what the writer owned or was copying
+ * @param ranges what the writer owned
  */
 public record PreviousLog(Incarnation writer, List<HashRange> ranges) {
     public static List<PreviousLog> of(int node, Table table) {
@@ -31,19 +28,9 @@ public record PreviousLog(Incarnation writer, List<HashRange> ranges) {
     }
 
     private static List<HashRange> rangesOf(Incarnation writer, Table table) {
-        List<HashRange> ranges = new ArrayList<>();
-        for (Partition partition : table.partitions()) {
-            if (partition.owner().equals(writer)) {
-                ranges.add(partition.range());
-            }
-        }
-        for (Split split : table.openSplits()) {
-            for (Child child : split.moving()) {
-                if (child.destination().equals(writer) && !ranges.contains(child.range())) {
-                    ranges.add(child.range());
-                }
-            }
-        }
-        return ranges;
+        return table.partitions().stream()
+                .filter(partition -> partition.owner().equals(writer))
+                .map(Partition::range)
+                .toList();
     }
 }

@@ -34,7 +34,11 @@ final class Pursuit {
     }
 
     boolean isCaughtUp(long nowNanos) {
-        return isClose && nowNanos - succeededAtNanos < OUT_OF_TOUCH_NANOS;
+        return isClose && isInTouch(nowNanos);
+    }
+
+    boolean isInTouch(long nowNanos) {
+        return nowNanos - succeededAtNanos < OUT_OF_TOUCH_NANOS;
     }
 
     /** Whether the last read failed. */

@@ -8,11 +8,10 @@ final class ReadWindow {
     /** Enough to keep several bookies at work, and to spend few round trips on a quiet log's many small entries. */
     static final int WIDEST = 128;
 
-    static final int NARROWEST = 2;
-
-    private static final int BEFORE_CUTOVER = 16;
+    static final int NARROWEST = 16;
 
     private volatile int reads = WIDEST;
+    private volatile boolean isClosed;
     private int followersReads = NARROWEST;
 
     int reads() {
@@ -25,19 +24,23 @@ final class ReadWindow {
         followersReads = Math.min(WIDEST, 2 * followersReads);
     }
 
-    /** Two at a time are hardly quicker than a quiet log's small entries are written. */
-    void logIsLarge() {
-        followersReads = Math.max(followersReads, BEFORE_CUTOVER);
-    }
-
     /** For a range that is on its way from a live writer, which its appends wait for only after the cutover. */
     void destinationReads(boolean isWaitedFor) {
-        reads = isWaitedFor ? WIDEST : Math.max(followersReads, BEFORE_CUTOVER);
+        reads = isWaitedFor ? WIDEST : followersReads;
     }
 
     /** The writer is suspected or evicted, so appends may soon wait for this replay. */
     void hurry() {
         followersReads = WIDEST;
         reads = WIDEST;
+    }
+
+    /** Nobody will use the replay, so a read that is under way fails at its next entry. */
+    void close() {
+        isClosed = true;
+    }
+
+    boolean isClosed() {
+        return isClosed;
     }
 }

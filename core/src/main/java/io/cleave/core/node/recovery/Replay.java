@@ -9,7 +9,6 @@ import io.cleave.core.log.EntryHeader;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.log.RecordPosition;
 import io.cleave.core.node.state.Continuation;
-import io.cleave.core.node.state.CopyCursor;
 import io.cleave.core.node.state.Transfer;
 import io.cleave.core.node.state.TransferLog;
 import io.cleave.core.ring.HashRange;
@@ -44,8 +43,6 @@ import java.util.stream.Stream;
  * that were asked for, so that an heir needs memory for its own share and not for all that the writer had.
  */
 public final class Replay {
-    public record Staged(ItemMap topics, CopyCursor cursor) {}
-
     private record Adoption(long partition, long epoch) {}
 
     final ReplayLimit limit;
@@ -54,7 +51,6 @@ public final class Replay {
     private volatile HashRanges wanted;
     private final ItemMap topics = new ItemMap();
     private final Map<Long, ItemMap> stages = new HashMap<>();
-    private final Map<Long, CopyCursor> cursors = new HashMap<>();
     private final Set<Adoption> adoptions = new HashSet<>();
     private final Set<Transfer> transfers = new HashSet<>();
     private final List<HashRange> rewound = new ArrayList<>();
@@ -94,7 +90,6 @@ public final class Replay {
         topics.cutOut(HashRange.ALL);
         limit.clear();
         stages.clear();
-        cursors.clear();
         adoptions.clear();
         transfers.clear();
         rewound.clear();
@@ -247,7 +242,7 @@ public final class Replay {
                     topics.put(TopicAmendments.readWithProducersOf(earlier, record), header.stamp());
                 }
             }
-            case BLOCK, EXTENTS -> {}
+            case BLOCK, EXTENTS, STAGE_CURSOR -> {}
             case GROUP -> {
                 Group group = topics.group(record.int64());
                 if (group != null) {
@@ -274,7 +269,6 @@ public final class Replay {
             case STAGED ->
                 stages.computeIfAbsent(record.varint(), partition -> new ItemMap())
                         .putAll(record, wanted);
-            case STAGE_CURSOR -> cursors.put(record.varint(), CopyCursor.read(record));
             case ADOPT -> {
                 Adoption adoption = new Adoption(record.varint(), record.varint());
                 if (gaps.isWholeStage(adoption.partition())) {
@@ -343,7 +337,6 @@ public final class Replay {
     }
 
     private ItemMap removeStage(long partition) {
-        cursors.remove(partition);
         return Objects.requireNonNullElseGet(stages.remove(partition), ItemMap::new);
     }
 
@@ -483,11 +476,5 @@ public final class Replay {
 
     public long topicCount(HashRange range) {
         return topics.count(range);
-    }
-
-    public Optional<Staged> takeStage(long partition) {
-        return Optional.ofNullable(cursors.get(partition))
-                .filter(cursor -> gaps.isWholeStage(partition))
-                .map(cursor -> new Staged(removeStage(partition), cursor));
     }
 }

@@ -177,24 +177,26 @@ public final class ReplayCache {
         }
     }
 
-    /** As {@link #readAhead}, for a {@link LogFollower}. Returns whether it began a read, and so will run {@code whenRead}. */
-    boolean keepUp(Incarnation writer, List<HashRange> ranges, Runnable whenRead) {
+    /**
+     * As {@link #readAhead}, for a {@link LogFollower}. The replay also keeps what the writer takes on later. Returns whether it began
+     * a read, and so will run {@code whenRead}.
+     */
+    boolean standBy(Incarnation writer, List<HashRange> ranges, Runnable whenRead) {
         Archive archive = idleArchive(writer, ranges);
         if (archive != null) {
+            archive.replay.widen();
             archive.replay.window.followerReads();
             readLive(writer, archive, 0, whenRead);
         }
         return archive != null;
     }
 
-    /** As {@link #keepUp}, for a large log. The replay also keeps what the writer takes on later. */
-    boolean standBy(Incarnation writer, List<HashRange> ranges, Runnable whenRead) {
-        Archive archive = idleArchive(writer, ranges);
-        if (archive != null) {
-            archive.replay.widen();
-            archive.replay.window.logIsLarge();
-        }
-        return keepUp(writer, ranges, whenRead);
+    /** Whether a replay of that live log has the range, and was up to date a moment ago. */
+    public boolean follows(Incarnation writer, HashRange range) {
+        Archive archive = archives.get(writer);
+        return archive != null
+                && archive.suits(range)
+                && archive.pursuit.isInTouch(environment.clock().nanos());
     }
 
     /**
@@ -266,6 +268,7 @@ public final class ReplayCache {
             return null;
         }
         Archive archive = wanted(writer);
+        archive.isShared = true;
         if (archive.closing || archive.reading) {
             return null;
         }
@@ -281,16 +284,26 @@ public final class ReplayCache {
     /** A whole replay is kept while any partition is on its way in, since that may yet need it. */
     public void release(boolean taking) {
         if (!further.isEmpty()) {
-            further.removeIf(archive -> !archive.reading && !isNeeded(archive));
+            further.removeIf(this::abandonIfNeedless);
         }
         if (!archives.isEmpty()) {
             long now = environment.clock().nanos();
+            archives.values().removeIf(this::abandonIfNeedless);
             archives.values()
                     .removeIf(archive -> archive.whole
                             ? !taking && previousLogs.isEmpty()
                             : !archive.reading && now - archive.wantedAtNanos > KEEP_NANOS);
             archives.forEach(this::allotRoom);
         }
+    }
+
+    /** A range may have come in another way meanwhile, and a large log would go on being read for seconds. */
+    private boolean abandonIfNeedless(Archive archive) {
+        boolean isNeedless = archive.isForIncoming && !archive.isShared && !archive.closing && !isNeeded(archive);
+        if (isNeedless) {
+            archive.replay.window.close();
+        }
+        return isNeedless;
     }
 
     /** Logs of one lineage don't count against each other, or the one that matters could find no room for good. */

@@ -5,6 +5,7 @@ import io.cleave.core.log.EntryHeader;
 import io.cleave.core.log.LogReader;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -50,11 +51,14 @@ record Replayer(LogReader logs, Executor background) {
         if (reads.isEmpty()) {
             return CompletableFuture.completedFuture(replay);
         }
+        if (replay.window.isClosed()) {
+            return CompletableFuture.failedFuture(new CancellationException());
+        }
         return reads.element()
                 .thenComposeAsync(
                         first -> {
                             long next = from;
-                            while (!reads.isEmpty() && reads.element().isDone()) {
+                            while (!reads.isEmpty() && reads.element().isDone() && !replay.window.isClosed()) {
                                 apply(replay, next++, reads.remove().join());
                                 readMore(replay, reads, next, end);
                             }

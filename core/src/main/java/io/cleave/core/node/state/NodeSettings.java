@@ -11,13 +11,10 @@ import java.time.Duration;
  * @param linger the time between two log writes while they are small; a busy log writes more often
  * @param checkpointBytes the least that the log grows between the starts of two checkpoints
  * @param checkpointAge how old the last checkpoint may get, however little the log grows. A short retention lowers it
- * @param chunkTopics the most topics copied or surveyed at a stretch, which bounds how long appends wait behind it
+ * @param chunkTopics the topics that make a stretch of background work, which bounds how long appends wait behind it
  * @param relayAbove the appends a second, in small requests, above which writers are sent to relays; 0 is never
  * @param relayBytes how much it may hold as a relay, for owners that are behind. Its carriers may hold half as much for such owners
  * @param lastEpoch after which a transactional producer gets a new id. Only tests lower it
- * @param continuesLogs whether it takes partitions from their owners' logs, and serves them before it has rewritten them. Waits
- *     then depend neither on a partition's size nor on its old owner. It is off until independent testing has passed it and its
- *     record's format is final; turn it on to test or time it. See journal/serve-before-rewriting.md
  * @param packsAlways whether even a node with few topics packs them after each turn, so that simulations find stale references
  */
 public record NodeSettings(
@@ -30,7 +27,6 @@ public record NodeSettings(
         int relayBytes,
         RewriteLimits rewrites,
         int lastEpoch,
-        boolean continuesLogs,
         boolean packsAlways) {
     private static final TopicMemory USUAL_MEMORY = TopicMemory.ofHeap(4L << 30);
 
@@ -50,7 +46,6 @@ public record NodeSettings(
                 4 << 20,
                 RewriteLimits.of(USUAL_MEMORY),
                 ProducerEpoch.LAST_EPOCH,
-                false,
                 packsAlways);
     }
 
@@ -69,7 +64,6 @@ public record NodeSettings(
                 relayBytes,
                 RewriteLimits.of(other),
                 lastEpoch,
-                continuesLogs,
                 packsAlways);
     }
 
@@ -84,7 +78,6 @@ public record NodeSettings(
                 relayBytes,
                 rewrites,
                 lastEpoch,
-                continuesLogs,
                 packsAlways);
     }
 
@@ -99,7 +92,6 @@ public record NodeSettings(
                 bytes,
                 rewrites,
                 lastEpoch,
-                continuesLogs,
                 packsAlways);
     }
 
@@ -114,7 +106,6 @@ public record NodeSettings(
                 relayBytes,
                 other,
                 lastEpoch,
-                continuesLogs,
                 packsAlways);
     }
 
@@ -129,22 +120,6 @@ public record NodeSettings(
                 relayBytes,
                 rewrites,
                 epoch,
-                continuesLogs,
-                packsAlways);
-    }
-
-    public NodeSettings continuingLogs(boolean on) {
-        return new NodeSettings(
-                linger,
-                checkpointBytes,
-                checkpointAge,
-                chunkTopics,
-                memory,
-                relayAbove,
-                relayBytes,
-                rewrites,
-                lastEpoch,
-                on,
                 packsAlways);
     }
 }

@@ -27,8 +27,11 @@ public final class OwnerState {
     public final Continuations continuations = new Continuations(this);
     public final UnfedMembers unfed = new UnfedMembers(this);
 
-    /** By partition id: metadata on its way in. */
+    /** By partition id. */
     public final Map<Long, Stage> stages = new TreeMap<>();
+
+    /** Items that have come from a source which still serves them. */
+    public final List<ItemMap> pulled = new ArrayList<>();
 
     private Table table = Table.UNSEEDED;
     private List<LocalPartition> partitions = List.of();
@@ -93,6 +96,9 @@ public final class OwnerState {
             for (Stage stage : stages.values()) {
                 bytes += stage.topics.heapBytes();
             }
+        }
+        for (int i = 0; i < pulled.size(); i++) {
+            bytes += pulled.get(i).heapBytes();
         }
         return bytes;
     }

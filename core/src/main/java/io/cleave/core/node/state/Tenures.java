@@ -131,10 +131,10 @@ public final class Tenures {
     }
 
     /** Before a held item is written for a checkpoint or a copy, so that its next owner knows how old its changes are. */
-    public void advanceChanges(RingItem item, long stamp, long nowNanos) {
+    public void advanceChanges(RingItem item, long nowNanos) {
         if (item.hasChanges()) {
             item.advanceChanges(adoptedAtNanos(item.hash()), nowNanos);
-            state.topics.put(item, stamp);
+            state.topics.put(item, state.topics.stampOf(item.hash()));
         }
     }
 

@@ -56,7 +56,7 @@ import java.util.stream.IntStream;
 public final class JitWarmup implements Clock, Broker.Watcher {
     private static final int TOPICS = 8192;
     private static final int APPENDS_PER_STEP = 32;
-    private static final int STEPS_PER_ACT = 300;
+    private static final int STEPS_PER_ACT = 200;
 
     private static final HashRange STAYING = HashRange.evenShare(0, 2);
     private static final HashRange MOVING = HashRange.evenShare(1, 2);
@@ -68,20 +68,24 @@ public final class JitWarmup implements Clock, Broker.Watcher {
     private final Logs logs = new MemoryLogs();
     private final RandomGenerator random = new SplittableRandom(1);
     private final ByteBuffer batch = ByteBuffer.allocate(64);
-    private final boolean continuesLogs;
+    private final boolean isBusy;
     private final int[] sequences = new int[TOPICS];
     private Table table = Table.UNSEEDED;
     private long nanos;
 
-    private JitWarmup(boolean continuesLogs) {
-        this.continuesLogs = continuesLogs;
+    /** @param isBusy whether the child is said to be, so that it comes by the source's log and not by pulls */
+    private JitWarmup(boolean isBusy) {
+        this.isBusy = isBusy;
     }
 
     /** Returns whether every topic ended up with the heir, holding exactly what was acknowledged. */
-    public static boolean play(boolean continuesLogs) {
-        JitWarmup warmup = new JitWarmup(continuesLogs);
-        warmup.splitThenFailOver();
-        return warmup.endsAgree() && RelayWarmup.run();
+    public static boolean play() {
+        return new JitWarmup(false).playsThrough() && new JitWarmup(true).playsThrough() && RelayWarmup.run();
+    }
+
+    private boolean playsThrough() {
+        splitThenFailOver();
+        return endsAgree();
     }
 
     private void splitThenFailOver() {
@@ -185,8 +189,7 @@ public final class JitWarmup implements Clock, Broker.Watcher {
                 new Owner(
                         incarnation,
                         environment,
-                        new NodeSettings(Duration.ofMillis(5), 256 << 10, Duration.ofHours(1), 512)
-                                .continuingLogs(continuesLogs),
+                        new NodeSettings(Duration.ofMillis(5), 256 << 10, Duration.ofHours(1), 512),
                         new NodeLatencies()));
         return member(incarnation, true);
     }
@@ -209,7 +212,7 @@ public final class JitWarmup implements Clock, Broker.Watcher {
     private Change split(Phase phase) {
         List<Child> children = List.of(
                 new Child(2, STAYING, Incarnation.NONE, Incarnation.NONE, 0, 0, 0),
-                new Child(3, MOVING, destination, Incarnation.NONE, 0, 0, 0));
+                new Child(3, MOVING, destination, Incarnation.NONE, TOPICS / 2, 0, isBusy ? 1e6 : 0));
         Split.Terms terms = new Split.Terms(0, false, Split.Terms.NO_NEIGHBOUR, "", "");
         return new Change.PutSplit(
                 new Split(1, 0, source, phase, children, terms, 0, new Split.Timeline(0, 0, 0, 0, "")));

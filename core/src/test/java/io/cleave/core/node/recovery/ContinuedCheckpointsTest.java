@@ -61,6 +61,26 @@ class ContinuedCheckpointsTest implements Clock {
     }
 
     @Test
+    void aTopicThatForgetsAProducerBeforeItsSealIsPulledAgain() {
+        handOver(SELF, OTHER);
+        Topic topic = Topic.created("orders");
+        Append append = new Append(topic.name(), topic.hash(), 7, 0, 0, 1, 0, ByteBuffer.allocate(1));
+        topic.store(append, state.log, wallMillis());
+        state.topics.put(topic, state.log.stamp());
+        checkpointer.cutEntry();
+        long pulledAt = state.log.stamp();
+
+        for (int hour = 1; hour <= 30; hour++) {
+            now = now.plus(HOUR);
+            checkpointer.cutEntry();
+        }
+
+        assertThat(Objects.requireNonNull(state.topics.get(topic.hash())).answerWithoutStoring(append))
+                .isNotEqualTo(new Appended(Outcome.OK, 0));
+        assertThat(state.topics.stampOf(topic.hash())).isGreaterThanOrEqualTo(pulledAt);
+    }
+
+    @Test
     void noReplayStartsAfterAContinuationUntilACheckpointHasWrittenItsRange() {
         LocalPartition local = handOver(OTHER, SELF);
         for (int i = 0; i < 3000; i++) {

@@ -12,7 +12,6 @@ import io.cleave.core.log.LogReader;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.log.WholeEntries;
-import io.cleave.core.node.state.CopyCursor;
 import io.cleave.core.node.state.Stage;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.HashRanges;
@@ -41,7 +40,6 @@ class LogEntryFuzzTest extends FuzzTarget {
         try {
             Replay replay = new Replay(LOG, HashRanges.ALL);
             replay.apply(0, entry);
-            replay.takeStage(1);
             replay.takeTopics(HashRange.ALL).scan(HashRange.ALL, 0, (item, stamp) -> {
                 ItemCodec.write(item, stamp, FormatLevel.newest(), new ByteWriter(0));
                 if (!(item instanceof Topic topic)) {
@@ -75,7 +73,6 @@ class LogEntryFuzzTest extends FuzzTarget {
         staged.put(topic, 1);
         Stage stage = new Stage(1, HashRange.ALL, staged, log);
         stage.writeSome(Long.MIN_VALUE, 1000);
-        stage.reached(CopyCursor.atStartOf(HashRange.ALL));
         log.begin(RecordKind.ADOPT).varint(1).varint(1).int64(Long.MIN_VALUE).int64(Long.MAX_VALUE);
         log.end();
         for (int i = 0; i < batches; i++) {

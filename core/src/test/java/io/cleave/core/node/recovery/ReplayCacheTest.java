@@ -71,7 +71,7 @@ class ReplayCacheTest implements Clock, Logs, WholeEntries {
     void aNewFollowerReadsGentlyUntilItsWriterIsInTrouble(boolean evicted) {
         disksAreSlow = true;
         readsLeft = 1;
-        cache.keepUp(WRITER, List.of(HashRange.ALL), () -> {});
+        cache.standBy(WRITER, List.of(HashRange.ALL), () -> {});
         assertThat(unanswered).hasSize(ReadWindow.NARROWEST);
 
         if (evicted) {
@@ -87,7 +87,7 @@ class ReplayCacheTest implements Clock, Logs, WholeEntries {
     void aFollowersReplayIsKeptAfterAReadThatTookLong() {
         disksAreSlow = true;
         readsLeft = 1;
-        cache.keepUp(WRITER, List.of(HashRange.ALL), () -> {});
+        cache.standBy(WRITER, List.of(HashRange.ALL), () -> {});
         now = now.plusSeconds(10);
         for (int entry = 0; entry < entries.size(); entry++) {
             unanswered.get(entry).complete(entries.get(entry));

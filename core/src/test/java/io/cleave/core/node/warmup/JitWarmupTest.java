@@ -2,13 +2,11 @@ package io.cleave.core.node.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 class JitWarmupTest {
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void goesAllTheWayThroughASplitAndAFailover(boolean continuesLogs) {
-        assertThat(JitWarmup.play(continuesLogs)).isTrue();
+    @Test
+    void goesAllTheWayThroughASplitAndAFailover() {
+        assertThat(JitWarmup.play()).isTrue();
     }
 }

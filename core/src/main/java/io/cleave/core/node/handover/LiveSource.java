@@ -1,0 +1,216 @@
+package io.cleave.core.node.handover;
+
+import io.cleave.core.node.recovery.Estate;
+import io.cleave.core.node.recovery.ReplayCache.Need;
+import io.cleave.core.protocol.Control;
+import io.cleave.core.protocol.Handover;
+import io.cleave.core.ring.HashRange;
+import io.cleave.core.table.Child;
+import io.cleave.core.table.FormatLevel;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Split;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets a range that a live node still serves, in whichever way is the quicker. It begins with the {@link SourceLog} if it follows that
+ * already, or if the range is so large and busy that its source has no time to send it. Otherwise it begins with a {@link SourcePull}.
+ * If either stalls, the other runs beside it, so a source that has no time for pulls holds nothing up. An operator's pace is meant to
+ * spare the source, so it rules pulls out.
+ */
+final class LiveSource {
+    private static final long STALLED_AFTER_NANOS = Duration.ofMillis(250).toNanos();
+    private static final long SLOW_AFTER_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /** A range is large and busy if it has so many chunks of topics, and so many chunks' worth of appends a second. */
+    private static final int LARGE_CHUNKS = 4;
+
+    private static final int BUSY_CHUNKS_PER_SECOND = 10;
+
+    final SourceLink link;
+
+    private final Intake.Shared shared;
+    private final int chunkTopics;
+    private final OperatorsPace pace = new OperatorsPace();
+
+    private @Nullable SourceLog log;
+    private @Nullable SourcePull pull;
+    private long work;
+    private long steps;
+    private boolean wasWaiting;
+    private long movedAtNanos;
+    private long caughtUpAtNanos;
+    private long wakeAtNanos;
+
+    LiveSource(Intake.Shared shared, Incarnation source, long partition, HashRange range) {
+        this.shared = shared;
+        link = new SourceLink(shared.state(), shared.environment(), source, partition, range);
+        chunkTopics = 2 * shared.settings().chunkTopics();
+        movedAtNanos = now();
+        caughtUpAtNanos = now();
+    }
+
+    /** A step before cutover. */
+    void prepare(Split split, Child child) {
+        pace.advance(split, child, now());
+        boolean isPaced = isPaced();
+        step(split.terms().held() || isPaced ? Need.LATER : Need.SOON, false);
+        if (isCaughtUp() && isPaced) {
+            // Many children share one pace, so a wait for it may outlast the split's deadline. It counts as progress.
+            steps++;
+        } else if (mayBeCutOver()) {
+            pace.end();
+        }
+    }
+
+    /** A step after cutover that asks for no seal. Returns when to be called again. */
+    long readAhead() {
+        pace.end();
+        step(Need.NOW, false);
+        return wakeAtNanos;
+    }
+
+    /** A step after cutover. Returns null until the source has sealed, and all that it had by then is here. */
+    @Nullable
+    Estate sealed(long epoch) {
+        pace.end();
+        step(Need.NOW, true);
+        Estate fromLog = log == null ? null : log.takeSealed(epoch);
+        if (fromLog != null) {
+            dropPull();
+            return fromLog;
+        }
+        return pull == null ? null : pull.takeSealed(epoch);
+    }
+
+    /**
+     * Of what {@link #sealed} gave: whether a replay of the source's log is sure to give just the same. An earlier build may forget a
+     * topic's producers without telling those who have pulled it.
+     */
+    boolean agreesWithLog() {
+        return pull == null || link.sourceReads(FormatLevel.EIGHTH);
+    }
+
+    private void step(Need need, boolean maySeal) {
+        long now = now();
+        if (log == null && pull == null) {
+            beginLikelierWay();
+        } else if (now >= secondWayAtNanos()) {
+            beginLog();
+            beginPull();
+        }
+        wakeAtNanos = log == null ? Long.MAX_VALUE : log.step(need, maySeal);
+        if (log != null && log.isCaughtUp() && !log.isWaiting()) {
+            dropPull();
+        }
+        wakeAtNanos = Math.min(wakeAtNanos, pull == null ? Long.MAX_VALUE : pull.step(need, maySeal));
+
+        long workNow = ways().stream().mapToLong(Supply::work).sum();
+        boolean isAnyCaughtUp = ways().stream().anyMatch(Supply::isCaughtUp);
+        // Only keeping up isn't progress, or a split that can't be cut over would stay open for ever.
+        steps += workNow != work && (!isAnyCaughtUp || need == Need.NOW) ? 1 : 0;
+        movedAtNanos = workNow != work || !wasWaiting ? now : movedAtNanos;
+        caughtUpAtNanos = isAnyCaughtUp ? now : caughtUpAtNanos;
+        work = workNow;
+        wasWaiting = ways().stream().allMatch(Supply::isWaiting);
+        wakeAtNanos = Math.min(wakeAtNanos, secondWayAtNanos());
+    }
+
+    private void beginLikelierWay() {
+        if (canUseLog()
+                && (pace.isSet() || shared.replayCache().follows(link.source, link.range) || isLargeAndBusy())) {
+            beginLog();
+        } else {
+            beginPull();
+        }
+    }
+
+    private long secondWayAtNanos() {
+        return (log != null && (pull != null || pace.isSet())) || !canUseLog() || !wasWaiting
+                ? Long.MAX_VALUE
+                : Math.min(movedAtNanos + STALLED_AFTER_NANOS, caughtUpAtNanos + SLOW_AFTER_NANOS);
+    }
+
+    /** After a step. */
+    long wakeAtNanos() {
+        return wakeAtNanos;
+    }
+
+    void receive(Handover answer) {
+        ways().forEach(way -> way.receive(answer));
+    }
+
+    boolean mayBeCutOver() {
+        return isCaughtUp() && !isPaced();
+    }
+
+    Control.CopyProgress progress() {
+        return new Control.CopyProgress(
+                link.partition,
+                pace.limit(topics()),
+                steps,
+                mayBeCutOver(),
+                0,
+                log == null || pull != null ? 0 : log.lackingBytes(),
+                "",
+                log != null && log.awaitsSeal(),
+                false);
+    }
+
+    /** What it has pulled no longer counts against the node's memory. */
+    void dropPull() {
+        if (pull != null) {
+            shared.state().pulled.remove(pull.items);
+            pull = null;
+        }
+    }
+
+    private boolean isCaughtUp() {
+        return link.isInTouch() && ways().stream().anyMatch(Supply::isCaughtUp);
+    }
+
+    private boolean isPaced() {
+        return pace.isSet() && pace.limit(topics()) < topics();
+    }
+
+    private long topics() {
+        return ways().stream().mapToLong(Supply::topics).max().orElse(0);
+    }
+
+    private List<Supply> ways() {
+        return Stream.<Supply>concat(Stream.ofNullable(log), Stream.ofNullable(pull))
+                .toList();
+    }
+
+    /** Earlier builds can't say where their logs end. */
+    private boolean canUseLog() {
+        return link.sourceReads(FormatLevel.SEVENTH);
+    }
+
+    private boolean isLargeAndBusy() {
+        return shared.state().table().openSplits().stream()
+                .flatMap(split -> split.children().stream())
+                .anyMatch(child -> child.partition() == link.partition
+                        && child.topics() >= LARGE_CHUNKS * chunkTopics
+                        && child.load() >= BUSY_CHUNKS_PER_SECOND * chunkTopics);
+    }
+
+    private void beginLog() {
+        if (log == null) {
+            log = new SourceLog(link, shared.environment(), shared.replayCache());
+        }
+    }
+
+    private void beginPull() {
+        if (pull == null) {
+            pull = new SourcePull(link, shared.environment(), chunkTopics);
+            shared.state().pulled.add(pull.items);
+        }
+    }
+
+    private long now() {
+        return shared.environment().clock().nanos();
+    }
+}
