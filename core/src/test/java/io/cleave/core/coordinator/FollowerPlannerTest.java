@@ -38,9 +38,11 @@ class FollowerPlannerTest {
     }
 
     @Test
-    void aSplitSparesTheFollower() {
+    void aSplitGoesToTheFollower() {
+        int follower = follower();
+
         assertThat(stage.split(0).moving())
-                .noneMatch(child -> child.destination().node() == follower());
+                .allMatch(child -> child.destination().node() == follower);
     }
 
     @Test

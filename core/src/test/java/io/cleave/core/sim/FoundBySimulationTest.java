@@ -60,7 +60,7 @@ class FoundBySimulationTest {
     void aCopyThatIsStillCatchingUpIsNotAborted() {
         Scenario.idle(s -> {
             int[] pulls = {0};
-            s.wire.drop(packet -> packet.message() instanceof Handover.Pull && pulls[0]++ % 12 != 0);
+            s.wire.drop(packet -> packet.message() instanceof Handover.Pull pull && pull.limit() > 0 && pulls[0]++ % 12 != 0);
             s.cluster.fakeLogs().hidesLiveEnds = true;
             s.startPulledSplit(0, false);
             s.runTo(ProtocolStep.CHUNK_SENT);

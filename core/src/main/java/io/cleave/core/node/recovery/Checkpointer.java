@@ -276,7 +276,7 @@ public final class Checkpointer {
                     && !state.hasSealed(topic.hash())
                     && topic.forgetIdleProducers(wallMillis, nowNanos)) {
                 // For the same reason, whoever has pulled the topic must pull it again.
-                state.topics.put(topic, state.mayBeCopying(topic.hash()) ? log.stamp() : stamp);
+                state.topics.put(topic, log.stamp());
             }
             state.tenures.advanceChanges(item, nowNanos);
             if (item.isDeleted() && tombstones.drops(item)) {

@@ -18,7 +18,7 @@ public final class LogFollower {
     /** It outlasts a change of lease holder, which is when a follower saves the most. */
     private static final long ORDER_LIFE_NANOS = Duration.ofSeconds(10).toNanos();
 
-    /** A writer drops tombstones and the ranges that it has given away without a record, so a replay would only grow. */
+    /** A replay that has gathered clutter is begun again, which leaves a large log unfollowed for seconds. */
     private static final long RESTART_INTERVAL_NANOS = Duration.ofMinutes(10).toNanos();
 
     private final OwnerState state;
@@ -80,7 +80,7 @@ public final class LogFollower {
         }
         if (nowNanos - restartedAtNanos > RESTART_INTERVAL_NANOS) {
             restartedAtNanos = nowNanos;
-            replayCache.discardReadAhead(writer());
+            replayCache.discardIfCluttered(writer());
         }
         nextReadNanos = nowNanos + READ_INTERVAL_NANOS;
         reading = replayCache.standBy(writer(), followTable(nowNanos), () -> reading = false);

@@ -340,6 +340,13 @@ public final class Replay {
         return Objects.requireNonNullElseGet(stages.remove(partition), ItemMap::new);
     }
 
+    /** Whether a fresh replay might be much smaller or surer. A writer drops tombstones, transfers and doubts without a record. */
+    boolean isCluttered() {
+        return 4 * topics.tombstoneBytes() > topics.heapBytes()
+                || transfers.size() > 2 * TransferLog.MAX_KEPT
+                || recordedForNanos() != Long.MAX_VALUE;
+    }
+
     long topicCount() {
         return topics.count(HashRange.ALL);
     }

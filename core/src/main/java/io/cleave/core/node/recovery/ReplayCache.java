@@ -257,9 +257,11 @@ public final class ReplayCache {
         return archive == null || !archive.reading;
     }
 
-    void discardReadAhead(Incarnation writer) {
-        archives.computeIfPresent(
-                writer, (unused, archive) -> archive.closing || archive.reading || isNeeded(archive) ? archive : null);
+    void discardIfCluttered(Incarnation writer) {
+        Archive archive = archives.get(writer);
+        if (archive != null && !archive.closing && !archive.reading && !isNeeded(archive) && archive.replay.isCluttered()) {
+            archives.remove(writer);
+        }
     }
 
     /** Null if it is being read or closed, or if there is no room for it. */

@@ -20,13 +20,18 @@ import org.jspecify.annotations.Nullable;
 final class FreshEntries implements AutoCloseable {
     static final long FOLLOWED_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** Followers read ten times a second. */
+    static final long KEPT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private record Kept(ByteBuf entry, long storedAtNanos) {}
+
     private final ByteBufAllocator allocator;
     private final long maxBytes;
     private final LongSupplier nanos;
 
     // Guarded by this.
     private final Map<Long, Long> orderedAtByLedger = new HashMap<>();
-    private final Map<EntryKey, ByteBuf> oldestFirst = new LinkedHashMap<>();
+    private final Map<EntryKey, Kept> oldestFirst = new LinkedHashMap<>();
     private long bytes;
 
     FreshEntries(ByteBufAllocator allocator, long maxBytes, LongSupplier nanos) {
@@ -40,12 +45,12 @@ final class FreshEntries implements AutoCloseable {
         Long orderedAt = orderedAtByLedger.get(Envelope.ledgerOf(entry));
         if (orderedAt != null && isRecent(orderedAt)) {
             EntryKey key = new EntryKey(Envelope.ledgerOf(entry), Envelope.idOf(entry));
-            oldestFirst.computeIfAbsent(key, absent -> copyOf(entry));
-            shrinkTo(maxBytes);
+            oldestFirst.computeIfAbsent(key, absent -> new Kept(copyOf(entry), nanos.getAsLong()));
         }
+        shrinkTo(maxBytes);
     }
 
-    /** Delivers the order's entries up to the first that isn't here. A log has one follower, so they are then forgotten. */
+    /** Delivers the order's entries up to the first that isn't here. They stay, since the log may have further followers. */
     void serve(RecordOrder order, RecordOrder.Delivery delivery) {
         noteOrder(order.ledgers()[0]);
         End end = null;
@@ -63,7 +68,7 @@ final class FreshEntries implements AutoCloseable {
 
     /** Null if the order goes on. */
     private @Nullable End deliver(EntryKey key, RecordOrder.Delivery delivery) {
-        ByteBuf entry = take(key);
+        ByteBuf entry = retain(key);
         if (entry == null) {
             return End.LACKING;
         }
@@ -83,10 +88,9 @@ final class FreshEntries implements AutoCloseable {
         orderedAtByLedger.put(ledgerId, nanos.getAsLong());
     }
 
-    private synchronized @Nullable ByteBuf take(EntryKey key) {
-        ByteBuf entry = oldestFirst.remove(key);
-        bytes -= entry == null ? 0 : entry.capacity();
-        return entry;
+    private synchronized @Nullable ByteBuf retain(EntryKey key) {
+        Kept kept = oldestFirst.get(key);
+        return kept == null ? null : kept.entry().retainedDuplicate();
     }
 
     private boolean isRecent(long orderedAt) {
@@ -101,10 +105,15 @@ final class FreshEntries implements AutoCloseable {
     }
 
     private void shrinkTo(long mostBytes) {
-        for (Iterator<ByteBuf> entries = oldestFirst.values().iterator(); bytes > mostBytes; entries.remove()) {
-            ByteBuf oldest = entries.next();
-            bytes -= oldest.capacity();
-            oldest.release();
+        while (bytes > 0) {
+            Iterator<Kept> entries = oldestFirst.values().iterator();
+            Kept oldest = entries.next();
+            if (bytes <= mostBytes && nanos.getAsLong() - oldest.storedAtNanos() < KEPT_NANOS) {
+                return;
+            }
+            entries.remove();
+            bytes -= oldest.entry().capacity();
+            oldest.entry().release();
         }
     }
 }

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
- * One request for a run of entries that have only just become durable. It asks the bookies in turn for what they have in
+ * One request for a run of entries that have only just become durable. It asks the nearest bookie for what that has in
  * memory, and leaves the rest to the {@link EntryReader}.
  */
 final class FreshRead {
@@ -61,7 +61,12 @@ final class FreshRead {
 
             @Override
             public void ended(End end) {
-                askAnother();
+                if (end == End.LACKING) {
+                    // The others keep entries only for their own followers, and the links to them may not be open.
+                    readTheRestSingly();
+                } else {
+                    askAnother();
+                }
             }
         });
     }

@@ -38,7 +38,20 @@ class FreshEntriesTest {
 
         nanos += FreshEntries.FOLLOWED_NANOS;
         fresh.stored(entry(5));
-        assertThat(read(4, 2)).containsExactly(4L);
+        assertThat(read(5, 1)).isEmpty();
+        assertThat(memory.metric().usedDirectMemory()).isZero();
+    }
+
+    @Test
+    void everyFollowerGetsAnEntryUntilItIsStale() {
+        read(0, 1);
+        fresh.stored(entry(0));
+        assertThat(List.of(read(0, 1), read(0, 1), read(0, 1))).containsOnly(List.of(0L));
+
+        nanos += FreshEntries.KEPT_NANOS;
+        fresh.stored(entry(1));
+        assertThat(read(0, 1)).isEmpty();
+        assertThat(read(1, 1)).containsExactly(1L);
     }
 
     @Test
