@@ -42,6 +42,11 @@ public interface Logs extends LogReader, LogEnds {
         return CompletableFuture.completedFuture(ageMs -> 0);
     }
 
+    /** As {@link #knownDurable}, for a follower that knows of so many entries already. While the log grows, it needs no store. */
+    default CompletableFuture<Long> knownDurableBeyond(long logId, long entries) {
+        return knownDurable(logId);
+    }
+
     /** Every log's id, with a number of entries that leaves out none that was durable a moment ago. It is for searches after a loss. */
     default CompletableFuture<Map<Long, Long>> durableEnds() {
         return CompletableFuture.completedFuture(Map.of());

@@ -235,8 +235,11 @@ final class FakeLogs implements LogLayer {
 
             @Override
             public CompletableFuture<Long> knownDurable(long logId) {
+                if (hidesLiveEnds) {
+                    return CompletableFuture.failedFuture(new IOException("no bookie answers"));
+                }
                 return remotely(host, life, () -> {
-                    long durable = hidesLiveEnds ? 0 : log(logId).durable;
+                    long durable = log(logId).durable;
                     boolean lagging = !wire.background().equals(BackgroundFaults.FAIR) && world.chance(0.3);
                     long told = world.random.nextLong(lagging ? 0 : Math.max(0, durable - 1), durable + 1);
                     if (told > 0) {

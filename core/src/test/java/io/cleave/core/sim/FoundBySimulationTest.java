@@ -7,7 +7,6 @@ import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.protocol.Handover;
 import io.cleave.core.rollback.EpochChange;
 import io.cleave.core.rollback.TableMark;
-import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.Outcome;
@@ -60,7 +59,8 @@ class FoundBySimulationTest {
     void aCopyThatIsStillCatchingUpIsNotAborted() {
         Scenario.idle(s -> {
             int[] pulls = {0};
-            s.wire.drop(packet -> packet.message() instanceof Handover.Pull pull && pull.limit() > 0 && pulls[0]++ % 12 != 0);
+            s.wire.drop(packet ->
+                    packet.message() instanceof Handover.Pull pull && pull.limit() > 0 && pulls[0]++ % 12 != 0);
             s.cluster.fakeLogs().hidesLiveEnds = true;
             s.startPulledSplit(0, false);
             s.runTo(ProtocolStep.CHUNK_SENT);

@@ -1,7 +1,5 @@
 package io.cleave.core.sim;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +18,8 @@ import io.cleave.core.topic.TopicAction;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * The four rules of a hand-over that are easy to miss. Without any one of them, an append is lost or has two writers.

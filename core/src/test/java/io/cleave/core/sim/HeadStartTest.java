@@ -1,14 +1,10 @@
 package io.cleave.core.sim;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.protocol.Control;
-import io.cleave.core.protocol.Handover;
-import io.cleave.core.protocol.Message;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Phase;
@@ -17,6 +13,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The work that a failover is spared, or does ahead of time. The simulator's checks show that no append pays for it. */
 class HeadStartTest {

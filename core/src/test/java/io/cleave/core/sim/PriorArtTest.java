@@ -1,6 +1,5 @@
 package io.cleave.core.sim;
 
-import io.cleave.core.table.Split;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +14,7 @@ import io.cleave.core.ring.Ring;
 import io.cleave.core.ring.RingUpdate;
 import io.cleave.core.ring.Route;
 import io.cleave.core.table.Phase;
+import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.TopicAction;

@@ -1,5 +1,7 @@
 package io.cleave.core.sim;
 
+import io.cleave.core.node.state.NodeSettings;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.table.FormatLevel;
@@ -23,6 +25,21 @@ class SimulationTest {
         if (!Seeds.isReplay()) {
             assertThat(tally.seedsReaching).containsOnlyKeys(ProtocolStep.values());
         }
+    }
+
+    /** Owners rewrite one topic at a time, so that most who fail leave a log that continues another. */
+    @Test
+    void slowRewritesKeepEveryPromise() throws IOException {
+        Seeds.runAll(
+                1000,
+                "mvn -pl core test -Dtest=SimulationTest#slow*",
+                (seed, trace) -> Simulation.run(seed, SimulationTest::rewritingSlowly, trace));
+    }
+
+    private static ClusterShape rewritingSlowly(ClusterShape shape) {
+        NodeSettings usual = shape.limits();
+        Duration linger = usual.linger().plusMillis(10);
+        return shape.withLimits(new NodeSettings(linger, 128 << 10, usual.checkpointAge(), 1));
     }
 
     /** Their new owners rewrite before they serve, until the level is raised among the faults. */

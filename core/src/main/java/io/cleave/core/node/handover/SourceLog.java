@@ -29,6 +29,7 @@ final class SourceLog implements Supply {
     private @Nullable Replay replay;
 
     private long sentAtNanos = Long.MIN_VALUE / 2;
+    private long durable;
     private long bytesReplayed;
     private long topics;
     private long countedAt;
@@ -64,7 +65,7 @@ final class SourceLog implements Supply {
     }
 
     private long follow(Need need) {
-        Followed followed = replayCache.follow(link.source, link.range, need, sealedAt);
+        Followed followed = replayCache.follow(link.source, link.range, need, sealedAt > 0 ? sealedAt : durable, sealedAt > 0);
         replay = followed.replay();
         if (replay != null && replay.next() != countedAt && sealedAt == 0) {
             countedAt = replay.next();
@@ -80,6 +81,7 @@ final class SourceLog implements Supply {
     public void receive(Handover answer) {
         if (answer instanceof Handover.Reached reached && (reached.id() == greetingId || reached.id() == sealId)) {
             link.heard();
+            durable = Math.max(durable, reached.entries());
             if (reached.id() == sealId && awaitsSeal()) {
                 sealedAt = reached.entries();
                 environment.logs().learn(reached.starts());

@@ -14,6 +14,9 @@ final class Archive {
     /** Until then a range that is on its way here from the live writer counts on the replay. */
     long neededUntilNanos = Long.MIN_VALUE;
 
+    /** The most entries that the writer has said to be durable. */
+    long saidDurable;
+
     boolean reading;
     boolean whole;
     boolean wasReadAhead;

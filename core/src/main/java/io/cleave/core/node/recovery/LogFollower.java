@@ -15,6 +15,8 @@ import java.util.List;
 public final class LogFollower {
     private static final long READ_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
 
+    private static final int MOST_READS_SKIPPED = 4;
+
     /** It outlasts a change of lease holder, which is when a follower saves the most. */
     private static final long ORDER_LIFE_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -28,6 +30,8 @@ public final class LogFollower {
     private long orderedAtNanos;
     private long restartedAtNanos;
     private long nextReadNanos;
+    private long bytesReplayed;
+    private int emptyReads;
     private boolean reading;
 
     private FollowedRanges ranges = new FollowedRanges(Incarnation.NONE, 0);
@@ -83,7 +87,7 @@ public final class LogFollower {
             replayCache.discardIfCluttered(writer());
         }
         nextReadNanos = nowNanos + READ_INTERVAL_NANOS;
-        reading = replayCache.standBy(writer(), followTable(nowNanos), () -> reading = false);
+        reading = replayCache.standBy(writer(), followTable(nowNanos), this::readEnded);
         return nextReadNanos;
     }
 
@@ -93,6 +97,15 @@ public final class LogFollower {
             ranges.givenAway().clear();
         }
         return needed;
+    }
+
+    /** Only the store can tell an idle log from one that has moved to other bookies, so an idle one is asked about less often. */
+    private void readEnded() {
+        long bytes = replayCache.bytesReplayed(writer);
+        emptyReads = bytes == bytesReplayed ? Math.min(emptyReads + 1, MOST_READS_SKIPPED + 1) : 0;
+        bytesReplayed = bytes;
+        nextReadNanos += Math.max(0, emptyReads - 1) * READ_INTERVAL_NANOS;
+        reading = false;
     }
 
     private boolean isWriterBuried() {

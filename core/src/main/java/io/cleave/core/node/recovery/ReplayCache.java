@@ -203,17 +203,19 @@ public final class ReplayCache {
      * Keeps the replay of a live log close behind its writer, for a range that is on its way from there. A follower's replay serves
      * if it has the range.
      *
-     * @param entries if not 0, so many are known to be durable, and no more are needed
+     * @param entries so many are durable, says the writer
+     * @param isSealed whether no more are needed
      */
-    public Followed follow(Incarnation writer, HashRange range, Need need, long entries) {
+    public Followed follow(Incarnation writer, HashRange range, Need need, long entries, boolean isSealed) {
         Archive archive = archiveFor(writer, range);
         archive.wantedAtNanos = environment.clock().nanos();
         archive.neededUntilNanos = archive.wantedAtNanos + NEEDED_NANOS;
         long now = environment.clock().nanos();
-        long target = !archive.reading && archive.replay.next() < entries ? entries : 0;
+        archive.saidDurable = Math.max(archive.saidDurable, entries);
+        long target = isSealed && !archive.reading && archive.replay.next() < entries ? entries : 0;
         long restNanos = archive.pursuit.hasFailed() ? RETRY_NANOS : target > 0 ? 0 : need.restNanos;
         long dueAt = archive.pursuit.endedAtNanos() + restNanos;
-        if (!archive.reading && dueAt <= now && (entries == 0 || !archive.replay.reaches(entries))) {
+        if (!archive.reading && dueAt <= now && !(isSealed && archive.replay.reaches(entries))) {
             archive.replay.window.destinationReads(need == Need.NOW);
             readLive(writer, archive, target, () -> {});
         }
@@ -259,7 +261,11 @@ public final class ReplayCache {
 
     void discardIfCluttered(Incarnation writer) {
         Archive archive = archives.get(writer);
-        if (archive != null && !archive.closing && !archive.reading && !isNeeded(archive) && archive.replay.isCluttered()) {
+        if (archive != null
+                && !archive.closing
+                && !archive.reading
+                && !isNeeded(archive)
+                && archive.replay.isCluttered()) {
             archives.remove(writer);
         }
     }
@@ -335,7 +341,7 @@ public final class ReplayCache {
         allotRoom(writer, archive);
         CompletableFuture<Long> durable = entries > 0
                 ? CompletableFuture.completedFuture(entries)
-                : environment.logs().knownDurable(writer.logId());
+                : probe(sofar, archive.saidDurable);
         afterRead(
                 archive,
                 durable.thenCompose(end -> (hasFailed ? replayer.advance(sofar, end) : replayer.keepUp(sofar, end))
@@ -348,6 +354,13 @@ public final class ReplayCache {
                             end != null && end > 0, environment.clock().nanos());
                     whenRead.run();
                 });
+    }
+
+    /** Bookies don't know that a log's last entry is durable, and know nothing at all of one whose ledger is still empty. */
+    private CompletableFuture<Long> probe(Replay sofar, long saidDurable) {
+        Logs logs = environment.logs();
+        return (sofar.next() == 0 ? logs.knownDurable(sofar.logId()) : logs.knownDurableBeyond(sofar.logId(), sofar.next()))
+                .thenApply(end -> Math.max(end, saidDurable));
     }
 
     private void readClosed(Incarnation writer, Archive archive, Runnable whenRead) {

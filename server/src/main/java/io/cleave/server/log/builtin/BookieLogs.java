@@ -187,6 +187,13 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     }
 
     @Override
+    public CompletableFuture<Long> knownDurableBeyond(long logId, long entries) {
+        return CompletableFuture.completedFuture(chains.remembered(logId))
+                .thenComposeAsync(chain -> DurableProbe.of(chain, reading), reading.loop())
+                .thenCompose(end -> end > entries ? CompletableFuture.completedFuture(end) : knownDurable(logId));
+    }
+
+    @Override
     public CompletableFuture<Map<Integer, String>> objectionsToDisks(
             Table table, List<NodeInfo> applicants, Set<Integer> awaited) {
         return allLedgers().thenApply(ledgers -> new DiskReplacement(table, ledgers, applicants, awaited).objections());

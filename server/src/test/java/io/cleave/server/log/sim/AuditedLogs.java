@@ -94,7 +94,16 @@ record AuditedLogs(Logs real, LogAudit audit, Runnable onAppend, Host host) impl
 
     @Override
     public CompletableFuture<Long> knownDurable(long logId) {
-        return real.knownDurable(logId).thenApply(entries -> {
+        return audited(logId, real.knownDurable(logId));
+    }
+
+    @Override
+    public CompletableFuture<Long> knownDurableBeyond(long logId, long entries) {
+        return audited(logId, real.knownDurableBeyond(logId, entries));
+    }
+
+    private CompletableFuture<Long> audited(long logId, CompletableFuture<Long> durable) {
+        return durable.thenApply(entries -> {
             audit.toldDurable(logId, entries);
             return entries;
         });
