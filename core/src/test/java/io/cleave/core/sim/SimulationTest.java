@@ -1,11 +1,11 @@
 package io.cleave.core.sim;
 
-import io.cleave.core.node.state.NodeSettings;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.node.state.NodeSettings;
 import io.cleave.core.table.FormatLevel;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

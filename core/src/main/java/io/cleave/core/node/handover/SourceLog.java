@@ -65,7 +65,8 @@ final class SourceLog implements Supply {
     }
 
     private long follow(Need need) {
-        Followed followed = replayCache.follow(link.source, link.range, need, sealedAt > 0 ? sealedAt : durable, sealedAt > 0);
+        Followed followed =
+                replayCache.follow(link.source, link.range, need, sealedAt > 0 ? sealedAt : durable, sealedAt > 0);
         replay = followed.replay();
         if (replay != null && replay.next() != countedAt && sealedAt == 0) {
             countedAt = replay.next();

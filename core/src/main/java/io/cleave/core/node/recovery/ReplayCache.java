@@ -339,9 +339,8 @@ public final class ReplayCache {
         archive.wasReadAhead = true;
         archive.pursuit.began(environment.clock().nanos());
         allotRoom(writer, archive);
-        CompletableFuture<Long> durable = entries > 0
-                ? CompletableFuture.completedFuture(entries)
-                : probe(sofar, archive.saidDurable);
+        CompletableFuture<Long> durable =
+                entries > 0 ? CompletableFuture.completedFuture(entries) : probe(sofar, archive.saidDurable);
         afterRead(
                 archive,
                 durable.thenCompose(end -> (hasFailed ? replayer.advance(sofar, end) : replayer.keepUp(sofar, end))
@@ -359,7 +358,9 @@ public final class ReplayCache {
     /** Bookies don't know that a log's last entry is durable, and know nothing at all of one whose ledger is still empty. */
     private CompletableFuture<Long> probe(Replay sofar, long saidDurable) {
         Logs logs = environment.logs();
-        return (sofar.next() == 0 ? logs.knownDurable(sofar.logId()) : logs.knownDurableBeyond(sofar.logId(), sofar.next()))
+        return (sofar.next() == 0
+                        ? logs.knownDurable(sofar.logId())
+                        : logs.knownDurableBeyond(sofar.logId(), sofar.next()))
                 .thenApply(end -> Math.max(end, saidDurable));
     }
 
