@@ -11,6 +11,7 @@ import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
+import io.cleave.core.table.Policy;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Tenure;
 import io.cleave.lab.history.Entry;
@@ -26,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * A run written by hand. It starts with nodes 1, 2 and 3, one partition that node 1 owns, and one hot topic in the
@@ -125,9 +127,17 @@ public final class Script {
         return commit(millis, member(new Incarnation(node, commits.size() + 1), true));
     }
 
+    public Script intervene(long millis, String why) {
+        return commit(millis, Policy.NAME, why, List.of());
+    }
+
     private Script commit(long millis, String why, Change... changes) {
-        Commit commit = new Commit(
-                commits.size() + 1, ringVersion, fence, millis, START_MS + millis, "a", why, List.of(changes));
+        return commit(millis, "a", why, List.of(changes));
+    }
+
+    private Script commit(long millis, String who, String why, List<Change> changes) {
+        Commit commit =
+                new Commit(commits.size() + 1, ringVersion, fence, millis, START_MS + millis, who, why, changes);
         commits.add(new SeenCommit(commit, at(millis + 2)));
         return this;
     }
@@ -135,6 +145,11 @@ public final class Script {
     /** The lower half is to move to node 2. */
     public Script intent(long millis) {
         return commit(millis, split(Phase.INTENT, 0));
+    }
+
+    /** Progress, or a new destination. */
+    public Script copied(long millis, Incarnation destination, long topics) {
+        return commit(millis, split(Phase.INTENT, destination, topics));
     }
 
     public Script cutover(long millis) {
@@ -147,9 +162,26 @@ public final class Script {
         return commit(millis, split(Phase.DONE, 10), put(LOWER, TWO, ringVersion));
     }
 
+    /** A change that Cleave began by itself, of the upper half. Only its record is written. */
+    public Script unasked(long millis, long id, Phase phase, int ways, long pauseMs) {
+        List<Child> children = LongStream.range(0, ways)
+                .mapToObj(way -> new Child(10 * id + way, UPPER, THREE, Incarnation.NONE, 10, 10, 1))
+                .toList();
+        Split.Terms terms = new Split.Terms(0, false, -1, Policy.NAME, "");
+        Split.Timeline timeline = new Split.Timeline(0, 0, 0, 1000 * pauseMs, "");
+        return commit(
+                millis,
+                "its appends queue",
+                new Change.PutSplit(new Split(id, 0, ONE, phase, children, terms, 0, timeline)));
+    }
+
     static Change split(Phase phase, long copied) {
+        return split(phase, TWO, copied);
+    }
+
+    private static Change split(Phase phase, Incarnation destination, long copied) {
         List<Child> children = List.of(
-                new Child(2, LOWER, TWO, Incarnation.NONE, 10, copied, 1),
+                new Child(2, LOWER, destination, Incarnation.NONE, 10, copied, 1),
                 new Child(3, UPPER, Incarnation.NONE, Incarnation.NONE, 10, 0, 1));
         return new Change.PutSplit(new Split(
                 1,
