@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cleave.core.coordinator.request.OperatorAnswer;
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.protocol.Handover;
+import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
 import java.util.ArrayList;
@@ -36,6 +37,21 @@ class LiveSourceTest {
             s.awaitPhase(Phase.DONE);
 
             assertThat(pulls).isEmpty();
+        });
+    }
+
+    @Test
+    void aDrainIsPulledAndNoLogIsRead() {
+        Scenario.busy(s -> {
+            Incarnation drained = s.table().partitions().get(0).owner();
+            s.ask(new OperatorRequest.Drain(drained.node(), true, "operator"));
+            s.await(
+                    "it owns nothing",
+                    () -> s.table().partitions().stream()
+                            .allMatch(each -> each.isSettled() && !each.owner().equals(drained)));
+
+            assertThat(s.cluster.fakeLogs().entriesRead(drained)).isZero();
+            s.ask(new OperatorRequest.Drain(drained.node(), false, "operator"));
         });
     }
 

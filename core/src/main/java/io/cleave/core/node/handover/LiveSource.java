@@ -8,6 +8,7 @@ import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Child;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Policy;
 import io.cleave.core.table.Split;
 import java.time.Duration;
 import java.util.List;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Gets a range that a live node still serves, in whichever way is the quicker. It begins with the {@link SourceLog} if it follows that
  * already, or if the range is so large and busy that its source has no time to send it. Otherwise it begins with a {@link SourcePull}.
  * If either stalls, the other runs beside it, so a source that has no time for pulls holds nothing up. An operator's pace is meant to
- * spare the source, so it rules pulls out.
+ * spare the source, so it rules pulls out. The coordinator's own moves pull at their pace.
  */
 final class LiveSource {
     private static final long STALLED_AFTER_NANOS = Duration.ofMillis(250).toNanos();
@@ -33,10 +34,11 @@ final class LiveSource {
 
     private final Intake.Shared shared;
     private final int chunkTopics;
-    private final OperatorsPace pace = new OperatorsPace();
+    private final Pace pace = new Pace();
 
     private @Nullable SourceLog log;
     private @Nullable SourcePull pull;
+    private boolean mayPull = true;
     private long work;
     private long steps;
     private boolean wasWaiting;
@@ -56,6 +58,9 @@ final class LiveSource {
     void prepare(Split split, Child child) {
         pace.advance(split, child, now());
         boolean isPaced = isPaced();
+        mayPull = !pace.isSet()
+                || split.kind() == Split.Kind.REBALANCE
+                || split.terms().requestedBy().equals(Policy.NAME);
         step(split.terms().held() || isPaced ? Need.LATER : Need.SOON, false);
         if (isCaughtUp() && isPaced) {
             // Many children share one pace, so a wait for it may outlast the split's deadline. It counts as progress.
@@ -67,16 +72,14 @@ final class LiveSource {
 
     /** A step after cutover that asks for no seal. Returns when to be called again. */
     long readAhead() {
-        pace.end();
-        step(Need.NOW, false);
+        stepAfterCutover(false);
         return wakeAtNanos;
     }
 
     /** A step after cutover. Returns null until the source has sealed, and all that it had by then is here. */
     @Nullable
     Estate sealed(long epoch) {
-        pace.end();
-        step(Need.NOW, true);
+        stepAfterCutover(true);
         Estate fromLog = log == null ? null : log.takeSealed(epoch);
         if (fromLog != null) {
             dropPull();
@@ -91,6 +94,12 @@ final class LiveSource {
      */
     boolean agreesWithLog() {
         return pull == null || link.sourceReads(FormatLevel.EIGHTH);
+    }
+
+    private void stepAfterCutover(boolean maySeal) {
+        pace.end();
+        mayPull = true;
+        step(Need.NOW, maySeal);
     }
 
     private void step(Need need, boolean maySeal) {
@@ -112,15 +121,14 @@ final class LiveSource {
         // Only keeping up isn't progress, or a split that can't be cut over would stay open for ever.
         steps += workNow != work && (!isAnyCaughtUp || need == Need.NOW) ? 1 : 0;
         movedAtNanos = workNow != work || !wasWaiting ? now : movedAtNanos;
-        caughtUpAtNanos = isAnyCaughtUp ? now : caughtUpAtNanos;
+        caughtUpAtNanos = isAnyCaughtUp || pace.isSet() ? now : caughtUpAtNanos;
         work = workNow;
         wasWaiting = ways().stream().allMatch(Supply::isWaiting);
         wakeAtNanos = Math.min(wakeAtNanos, secondWayAtNanos());
     }
 
     private void beginLikelierWay() {
-        if (canUseLog()
-                && (pace.isSet() || shared.replayCache().follows(link.source, link.range) || isLargeAndBusy())) {
+        if (canUseLog() && (!mayPull || shared.replayCache().follows(link.source, link.range) || isLargeAndBusy())) {
             beginLog();
         } else {
             beginPull();
@@ -128,7 +136,7 @@ final class LiveSource {
     }
 
     private long secondWayAtNanos() {
-        return (log != null && (pull != null || pace.isSet())) || !canUseLog() || !wasWaiting
+        return (log != null && (pull != null || !mayPull)) || !canUseLog() || !wasWaiting
                 ? Long.MAX_VALUE
                 : Math.min(movedAtNanos + STALLED_AFTER_NANOS, caughtUpAtNanos + SLOW_AFTER_NANOS);
     }
@@ -172,7 +180,7 @@ final class LiveSource {
     }
 
     private boolean isPaced() {
-        return pace.isSet() && pace.limit(topics()) < topics();
+        return pace.isSet() && pace.holdsBack(topics());
     }
 
     private long topics() {
@@ -205,7 +213,7 @@ final class LiveSource {
 
     private void beginPull() {
         if (pull == null) {
-            pull = new SourcePull(link, shared.environment(), chunkTopics);
+            pull = new SourcePull(link, shared.environment(), pace, chunkTopics);
             shared.state().pulled.add(pull.items);
         }
     }

@@ -26,6 +26,8 @@ final class SourcePull implements Supply {
     /** Between passes, while the cutover is awaited. */
     private static final long REST_NANOS = Duration.ofMillis(100).toNanos();
 
+    private static final long PACED_REST_NANOS = Duration.ofMillis(10).toNanos();
+
     private static final int MOST_SLICES = 16;
 
     /** Slices are cut to fill this share of a chunk, since one that overflows costs another round trip. */
@@ -46,6 +48,7 @@ final class SourcePull implements Supply {
 
     private final SourceLink link;
     private final NodeEnvironment environment;
+    private final Pace pace;
     private final int chunkTopics;
 
     /** By the id of its pull. It is empty between passes. */
@@ -63,7 +66,8 @@ final class SourcePull implements Supply {
     private boolean beganAfterCutover;
     private boolean isSealing;
 
-    SourcePull(SourceLink link, NodeEnvironment environment, int chunkTopics) {
+    SourcePull(SourceLink link, NodeEnvironment environment, Pace pace, int chunkTopics) {
+        this.pace = pace;
         this.link = link;
         this.environment = environment;
         this.chunkTopics = chunkTopics;
@@ -77,6 +81,9 @@ final class SourcePull implements Supply {
                 return answeredAtNanos + REST_NANOS;
             }
             beginPass(maySeal);
+        }
+        if (since == 0 && !isWaiting() && pace.isSet() && pace.holdsBack(topics())) {
+            return now + PACED_REST_NANOS;
         }
         long wakeAt = Long.MAX_VALUE;
         for (Map.Entry<Long, Slice> each : slices.entrySet()) {
@@ -156,7 +163,8 @@ final class SourcePull implements Supply {
     private void askForRest(HashRange asked, long through) {
         HashRange rest = new HashRange(through + 1, asked.last());
         double chunksLeft = widthOf(rest) / widthOf(new HashRange(asked.first(), through)) / TARGET_FILL;
-        long count = (long) Math.max(1, Math.min(MOST_SLICES - slices.size(), Math.ceil(chunksLeft)));
+        int room = since == 0 && pace.isSet() ? 1 : MOST_SLICES - slices.size();
+        long count = (long) Math.max(1, Math.min(room, Math.ceil(chunksLeft)));
         long step = Long.divideUnsigned(rest.last() - rest.first(), count);
         long first = rest.first();
         for (long left = step == 0 ? 1 : count; left > 0; left--) {
@@ -185,7 +193,7 @@ final class SourcePull implements Supply {
 
     @Override
     public boolean isWaiting() {
-        return !slices.isEmpty();
+        return slices.values().stream().anyMatch(slice -> slice.isSent);
     }
 
     @Override

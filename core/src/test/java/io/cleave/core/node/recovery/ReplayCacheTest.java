@@ -34,6 +34,7 @@ class ReplayCacheTest implements Clock, Logs, WholeEntries {
     private Duration now = Duration.ZERO;
     private int readsLeft;
     private boolean disksAreSlow;
+    private boolean bookiesKnow = true;
 
     @SuppressWarnings("NullAway") // Nothing here is sent or watched.
     private final ReplayCache cache = new ReplayCache(
@@ -99,6 +100,30 @@ class ReplayCacheTest implements Clock, Logs, WholeEntries {
         assertThat(cache.bytesReplayed(WRITER)).isPositive().isEqualTo(replayed);
     }
 
+    /** An idle writer's only entry, or one before an empty ledger, carries no word that it is durable. */
+    @Test
+    void aDestinationCatchesUpByItsSourcesWordWhenTheBookiesKnowOfNothing() {
+        bookiesKnow = false;
+        readsLeft = Integer.MAX_VALUE;
+
+        assertThat(cache.follow(WRITER, HashRange.ALL, ReplayCache.Need.SOON, entries.size(), false)
+                        .isCaughtUp())
+                .isTrue();
+    }
+
+    @Test
+    void aReplayThatNoRangeNeedsAnyMoreStopsReading() {
+        disksAreSlow = true;
+        readsLeft = 1;
+        cache.follow(WRITER, HashRange.ALL, ReplayCache.Need.SOON, 0, false);
+        now = now.plusSeconds(1);
+        cache.release(false);
+
+        unanswered.get(0).complete(entries.get(0));
+
+        assertThat(unanswered).hasSize(ReadWindow.NARROWEST);
+    }
+
     @Override
     public CompletableFuture<byte[]> readEntry(long logId, long entry) {
         if (disksAreSlow && readsLeft == 0) {
@@ -118,7 +143,7 @@ class ReplayCacheTest implements Clock, Logs, WholeEntries {
 
     @Override
     public CompletableFuture<Long> knownDurable(long logId) {
-        return close(logId);
+        return bookiesKnow ? close(logId) : CompletableFuture.completedFuture(0L);
     }
 
     @Override

@@ -3,8 +3,8 @@ package io.cleave.core.node.handover;
 import io.cleave.core.table.Child;
 import io.cleave.core.table.Split;
 
-/** How many of a child's topics an operator's pace has let through. It only puts the cutover off, and shows as the progress. */
-final class OperatorsPace {
+/** How many of a child's topics its split's pace has let through. That puts the cutover off, and shows as the progress. */
+final class Pace {
     private double allowed = Double.POSITIVE_INFINITY;
     private long allowedAtNanos;
     private boolean hasEnded;
@@ -28,6 +28,10 @@ final class OperatorsPace {
 
     boolean isSet() {
         return Double.isFinite(allowed);
+    }
+
+    boolean holdsBack(long topics) {
+        return topics > allowed;
     }
 
     long limit(long topics) {
