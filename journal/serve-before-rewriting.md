@@ -1,6 +1,6 @@
 # Serving before rewriting
 
-Status: built and simulated, and off by default. Start every server with `-Dcleave.continuations=true` at format level 7 to turn it on.
+Status: the only hand-over. Commit f905b61c2 had it behind `-Dcleave.continuations=true`, and still has the staged copy that it replaced.
 
 ## The problem
 
@@ -18,7 +18,8 @@ The aim is a wait that depends neither on the partition's size nor on its old ow
 
 Three things change. The table, its phases and its lineage stay as they are.
 
-1. **A range comes from a log, never from a node.** A destination replays its source's live log, as a follower does. If it is that log's follower already, it has nothing to do.
+1. **A range can always come from a log.** A destination replays its source's live log, as a follower does. If it is that log's follower already, it has nothing to do.
+   A quiet range is [pulled from the source](#a-cheap-start) instead, for as long as that answers.
 2. **The source only seals.** After the cutover the destination asks it to, and is told how many entries hold the range's changes. If no answer comes within `node.timeout`, the coordinator evicts the source, and the log's close takes the seal's place.
 3. **The new owner serves at once.** It writes `CONTINUE`, which names the tenure that it continues. Its appends follow as always. It then rewrites the range with a quarter of its thread, as a checkpoint would, and only then writes and reports the adoption.
 
@@ -57,6 +58,7 @@ Each has a planted bug in the model.
 | An heir applies every continuation, oldest first, and only of closed logs. | `Intake.applyLinks` | Appends are lost at the second or third failure. |
 | A seal is answered only when all before it is durable. | `HandoverSource` | The source acknowledges an append that the destination never reads. |
 | A source keeps a sealed range in its checkpoints, unchanged, until it is settled. | `OwnerState`, `Checkpointer.writeHeld` | A second heir starts from another state than the first did. A checkpoint used to forget idle producers even there. |
+| A topic that forgets producers in a checkpoint gets a new stamp. The model has no pulls, so only a test shows this one. | `Checkpointer.writeHeld` | A destination that had pulled it starts from another state than its own heir will. |
 | A replay counts only if it holds a whole checkpoint. | `Replay.reaches` | A read that broke off after the seal's entry gives an empty range. |
 | Expiry and backups keep every log that a lineage names. | `Table.mayReplay`, unchanged | The old log is gone when it is needed. |
 | After a restore, a continuation counts only if its source's log still reaches what it had read. | `LineageCheck` | Topics point to records that were cut off. |
@@ -80,7 +82,32 @@ Letting the log simply continue needs no hook, and the append's path is untouche
 A replay from nothing still takes as long as the log's checkpoint is large, so the wait is independent of size only with a follower. `FollowerPlanner` gives one to every node with 20,000 topics, however busy the others are,
 and up to three to a node that is also very busy. `SplitPlanner` prefers them as destinations, and `HeirPlanner` as heirs. A follower keeps its replay when its writer gives a range away, and takes on a new range where it meets the `CONTINUE`.
 
-An operator's pace has nothing left to spare the source. It now only puts the cutover off, and the progress that is shown is the smaller of what has been replayed and what the pace allows.
+An operator's pace has nothing left to spare the source. It only puts the cutover off, and the progress that is shown is the smaller of what has been replayed and what the pace allows.
+
+### A cheap start
+
+A replay costs as much as the source's whole log is large: 150 to 280 MB for one partition of 62,000 topics in `large-nodes`. Among 400 nodes, moves of 400 topics took 0.5 to 6 s to catch up
+where a follower took 30 to 60 ms. Drains, rebalancing and merges seldom go to a follower. Three designs were weighed.
+
+| design | costs | why not |
+| --- | --- | --- |
+| The source sends the range once, with the place in its log that each chunk is as of. The destination replays from there. | the range, and the log's growth meanwhile | Thirty small moves from a hot node would each read its 20 MB a second. It needs new fields, and a source of dd0c27e needs the third design anyway. |
+| The same from a follower. | the same | Most nodes have none, and its replay belongs to another thread. |
+| **The destination pulls passes of changes into its memory, and the last one seals.** | the range | It is taken. |
+
+That is the old copy without its staging, cursors, resumption and self-chosen pace, and with the same messages. So the code that an upgrade from dd0c27e needs runs every day, and not once.
+Its fault was that it needed the source. Now a pull that gets nothing for 250 ms has the log replayed beside it, and whichever is ready first is used. The reverse holds too.
+The heir of a destination that died while rewriting pulls the sealed range in the same way, so a second failure reads only the short continuing log.
+
+An earlier build forgets idle producers without a new stamp. What is pulled from one is therefore rewritten first, which lasts only until the upgrade ends.
+
+A first version sent every paced move to the log. The rebalancer's moves all have a pace, so only an operator's counts now.
+
+### Splitting again
+
+A lineage has at most one live log, its first. Cutting over a partition that is still being rewritten would need two, and every reader of lineages would have to learn of that.
+Instead the intent is granted at once, the destinations catch up meanwhile, and the rewrite gets half of the thread and four times the window. The cutover waits for its end, which took 33 ms for 25,000 topics
+and 1.4 to 2.6 s for 250,000 on an overloaded core, unhurried. The controller of deletions and the waking of idle clients wait as long. So the table got no word for "served".
 
 ## The model
 
@@ -101,8 +128,8 @@ It was written from the design, after the first code, and it missed the bug that
 
 ## The simulation
 
-`SimulationTest.continuingLogsKeepsEveryPromise` is the combined simulation with the switch on, and with faults aimed also at the seal, the first serving, the rewrite and a second continuation. It passed 6,000 seeds, and the build runs 2,000.
-In a sixth of them an heir continues a log whose writer died while rewriting. `-Dsim.continuing=true` turns the switch on in every other simulation, and those passed 100 seeds each, apart from two cases under [what is open](#what-comes-next).
+The combined simulation aims faults also at the seal, the first serving, the rewrite and a second continuation. Half of its clusters have followers, and `-Dsim.followers=true` gives them to every simulation.
+In a sixth of its seeds an heir continues a log whose writer died while rewriting. `SimulationTest.slowRewritesKeepEveryPromise` makes that the usual case.
 
 Ten bugs were planted in the real code, one at a time.
 
@@ -174,26 +201,27 @@ With the switch on, the destinations served 20 to 40 ms after the cutover, and h
 The first guess was that a follower on one core can't keep up with 165,000 appends a second. A run that logged every slow read showed one that did, on a quarter of its core, while two others read the whole log again and again.
 In that run a follower that had survived took over 500,000 topics with a longest wait of 395 ms.
 
-**Since that fix the workloads haven't been timed,** so no target is known to be met. That is the first thing to do: three runs each way of all four.
-
 An earlier attempt at all four workloads is worthless, since the host withheld two thirds of the CPU.
+
+### Since that fix
+
+These are single runs. The first four ran in pairs on one machine, whose host withheld about 4% of the CPU, which shows in every worst second.
+
+| build | workload | worst second, ms | before the split | request to serving, ms | pause, ms | the split, s | longest wait, ms |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| f905b61c2, switch on | `large-nodes` | 430 | | | | | 432 after the stall, 502 after the kill |
+| | `big-split` | 6,029 | 5,505 | about 700 | 129 | 6.2 | 7,897 |
+| | `big-overload` | 7,307 | 4,489 | about 660 | 203 | 6.5 | 9,306 |
+| | `hot-split` | 92 | 20 | about 360 | 30 | 0.50 | 135 |
+| a rewrite that makes up for long turns | `big-split` | 4,325 | 5,407 | 235 | 66 | 3.1 | 6,685 |
+| | `hot-split` | 34 | 10 | 163 | 32 | 0.44 | 53 |
+
+- **The worst second of `big-split` is not the hand-over's.** The owner's one core also runs its sockets and a bookie, and falls 4 to 5 s behind in the five seconds before the split is asked for. The children then need 7 s to work that off.
+  Only an earlier split or a cheaper append can shorten it.
+- **The split's duration was the rewrite.** It took one step of 64 KB in each turn of the thread, and an overloaded thread's turns last 5 to 9 ms. It now makes up for that, and has twice as much under way.
+- **28 ms of the pause in `hot-split` was one read.** A bookie forgot a fresh entry once one follower had had it. With three followers the other two went on to further bookies, over links that weren't open yet.
+- **In `large-nodes` the heir's part is 35 to 40 ms.** The rest is finding out: 200 ms after the stall and 355 after the kill, and 25 to 90 to close the log.
 
 ## What comes next
 
-In this order, to turn it on:
-
-1. **Have it tested independently on real processes,** with kills between `serves partition` and `adopted partition`, and a rolling upgrade. It has run in the lab, but nobody has tried to break it.
-2. **Give a destination that doesn't follow the source a cheaper start.** It replays the source's whole log, 150 to 280 MB for one partition of 62,000 topics in `large-nodes`, and reads small entries singly at under 4,000 a second. Drains and rebalancing would get slower.
-   Let it pull the range from a follower, as a run of items with the entry that each is as of, and replay from there. That is a checkpoint which comes over the network, and `HandoverSource.gather` nearly does it. Without a follower, ask the source.
-   Catching up should also use bulk reads.
-3. **Shorten the second failure.** An heir of an owner that was still rewriting has no head start, since the follower lacks what isn't rewritten yet. A live source still holds the sealed range, and could be that follower.
-4. **Tell the table when a partition is served.** It stays unsettled until it is rewritten. Until then it can't be split again, its owner isn't the controller of deletions (`Controller.ownSeatIn`), `RingNews` doesn't wake clients, and rounds wait.
-5. **Let followers be chosen with the rest.** Replace one that is slow, spread a dead node's load from its single heir, fence an unsealed source sooner than after `node.timeout` if it has a follower, and end the replay's restart every ten minutes, which leaves a log unfollowed.
-6. **Settle the pace and the resumed copy.** The manual promises that a copy resumes, and the lab counts first copies. Neither means anything now. `FoundBySimulationTest.aCopyThatIsStillCatchingUpIsNotAborted` and the other scripts that wait for chunks go with the copy.
-   `LimitsSimulationTest` loses a race with the rebalancer in 1 seed of 100, because moves are quicker. `ErasureSimulationTest` misses its bound by a second in 1 to 4 of 100, and in 2 with the switch off.
-7. **Freeze `CONTINUE`,** and remove the switch: `Continuing`, `NodeSettings.continuesLogs`, `CoordinatorSettings.followTopics`, `LogFollower.goesByTable` and `SplitPlanner.prefersFollowers`.
-8. **Delete the copy:** `MetadataCopy`, `CopyPass`, `CopyPace` but for `shareOf`, `CopyCursor`, the resuming in `Intake`, `Replay.takeStage` and `Child.stagedIn`'s uses. Below level 7 a destination can use `SourceLog` and then rewrite first, which lengthens the pause only until the level is raised.
-   A source of dd0c27e doesn't know `Reached`, so there it needs a sealing pull since the highest stamp, whose chunk names the stamp to read up to. `HandoverSource.gather` must stay while destinations of dd0c27e can pull.
-   `Stage` and the readers of `STAGED` and `ADOPT` stay, for old data and for the cases that rewrite first.
-
-One loss is known to remain beyond the fault model. If a continuing log loses its `CONTINUE` and every reminder of it, its other appends are dropped, as they are today when an unsettled `ADOPT` is lost.
+One loss is known to remain beyond the fault model. If a continuing log loses its `CONTINUE` and every reminder of it, its other appends are dropped, as they are when an unsettled `ADOPT` is lost.
