@@ -15,30 +15,28 @@ import java.util.List;
 public final class LogFollower {
     private static final long READ_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
 
-    /** A replay that nobody asks for is dropped after a few seconds. */
-    private static final long LONGEST_REST_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final int MOST_READS_SKIPPED = 4;
 
     /** It outlasts a change of lease holder, which is when a follower saves the most. */
     private static final long ORDER_LIFE_NANOS = Duration.ofSeconds(10).toNanos();
 
-    /** A writer drops tombstones and the ranges that it has given away without a record, so a replay would only grow. */
+    /** A replay that has gathered clutter is begun again, which leaves a large log unfollowed for seconds. */
     private static final long RESTART_INTERVAL_NANOS = Duration.ofMinutes(10).toNanos();
 
     private final OwnerState state;
     private final NodeEnvironment environment;
     private final ReplayCache replayCache;
-    private final boolean goesByTable;
-    private Control.Follow order = Control.Follow.NOBODY;
+    private Incarnation writer = Incarnation.NONE;
     private long orderedAtNanos;
     private long restartedAtNanos;
     private long nextReadNanos;
+    private long bytesReplayed;
+    private int emptyReads;
     private boolean reading;
 
     private FollowedRanges ranges = new FollowedRanges(Incarnation.NONE, 0);
 
-    /** @param goesByTable whether the table says what to follow, so that the replay outlasts the writer's hand-overs */
-    public LogFollower(OwnerState state, NodeEnvironment environment, ReplayCache replayCache, boolean goesByTable) {
-        this.goesByTable = goesByTable;
+    public LogFollower(OwnerState state, NodeEnvironment environment, ReplayCache replayCache) {
         this.state = state;
         this.environment = environment;
         this.replayCache = replayCache;
@@ -46,7 +44,7 @@ public final class LogFollower {
 
     /** {@code NONE} if it follows nobody. */
     public Incarnation writer() {
-        return order.writer();
+        return writer;
     }
 
     public void follow(Control.Follow newOrder) {
@@ -62,13 +60,13 @@ public final class LogFollower {
                                     ? "no longer follows the log of " + writer()
                                     : "follows the log of " + newOrder.writer());
         }
-        order = newOrder;
+        writer = newOrder.writer();
     }
 
-    /** A warning names the ranges that matter now. Asking for other ones in turn would restart the replay each time. */
+    /** The coordinator doesn't renew the order while the writer is silent, but warns instead. */
     public void warned(Control.Suspected warning) {
-        if (warning.suspect().equals(writer())) {
-            follow(new Control.Follow(writer(), warning.ranges()));
+        if (warning.suspect().equals(writer)) {
+            orderedAtNanos = environment.clock().nanos();
         }
     }
 
@@ -86,13 +84,10 @@ public final class LogFollower {
         }
         if (nowNanos - restartedAtNanos > RESTART_INTERVAL_NANOS) {
             restartedAtNanos = nowNanos;
-            replayCache.discardReadAhead(writer());
+            replayCache.discardIfCluttered(writer());
         }
         nextReadNanos = nowNanos + READ_INTERVAL_NANOS;
-        Runnable whenRead = () -> readEnded(nowNanos);
-        reading = goesByTable
-                ? replayCache.standBy(writer(), followTable(nowNanos), whenRead)
-                : replayCache.keepUp(writer(), order.ranges(), whenRead);
+        reading = replayCache.standBy(writer(), followTable(nowNanos), this::readEnded);
         return nextReadNanos;
     }
 
@@ -104,13 +99,13 @@ public final class LogFollower {
         return needed;
     }
 
-    /** It rests for as long as it read, so a log that is too fast to follow doesn't keep its bookies busy all the time.
-     * A standing follower doesn't, since a large log's replay is worth most just when the log is fastest. */
-    private void readEnded(long beganAtNanos) {
-        long now = environment.clock().nanos();
+    /** Only the store can tell an idle log from one that has moved to other bookies, so an idle one is asked about less often. */
+    private void readEnded() {
+        long bytes = replayCache.bytesReplayed(writer);
+        emptyReads = bytes == bytesReplayed ? Math.min(emptyReads + 1, MOST_READS_SKIPPED + 1) : 0;
+        bytesReplayed = bytes;
+        nextReadNanos += Math.max(0, emptyReads - 1) * READ_INTERVAL_NANOS;
         reading = false;
-        long restNanos = goesByTable ? 0 : Math.min(now - beganAtNanos, LONGEST_REST_NANOS);
-        nextReadNanos = Math.max(nextReadNanos, now + restNanos);
     }
 
     private boolean isWriterBuried() {

@@ -177,41 +177,45 @@ public final class ReplayCache {
         }
     }
 
-    /** As {@link #readAhead}, for a {@link LogFollower}. Returns whether it began a read, and so will run {@code whenRead}. */
-    boolean keepUp(Incarnation writer, List<HashRange> ranges, Runnable whenRead) {
+    /**
+     * As {@link #readAhead}, for a {@link LogFollower}. The replay also keeps what the writer takes on later. Returns whether it began
+     * a read, and so will run {@code whenRead}.
+     */
+    boolean standBy(Incarnation writer, List<HashRange> ranges, Runnable whenRead) {
         Archive archive = idleArchive(writer, ranges);
         if (archive != null) {
+            archive.replay.widen();
             archive.replay.window.followerReads();
             readLive(writer, archive, 0, whenRead);
         }
         return archive != null;
     }
 
-    /** As {@link #keepUp}, for a large log. The replay also keeps what the writer takes on later. */
-    boolean standBy(Incarnation writer, List<HashRange> ranges, Runnable whenRead) {
-        Archive archive = idleArchive(writer, ranges);
-        if (archive != null) {
-            archive.replay.widen();
-            archive.replay.window.logIsLarge();
-        }
-        return keepUp(writer, ranges, whenRead);
+    /** Whether a replay of that live log has the range, and was up to date a moment ago. */
+    public boolean follows(Incarnation writer, HashRange range) {
+        Archive archive = archives.get(writer);
+        return archive != null
+                && archive.suits(range)
+                && archive.pursuit.isInTouch(environment.clock().nanos());
     }
 
     /**
      * Keeps the replay of a live log close behind its writer, for a range that is on its way from there. A follower's replay serves
      * if it has the range.
      *
-     * @param entries if not 0, so many are known to be durable, and no more are needed
+     * @param entries so many are durable, says the writer
+     * @param isSealed whether no more are needed
      */
-    public Followed follow(Incarnation writer, HashRange range, Need need, long entries) {
+    public Followed follow(Incarnation writer, HashRange range, Need need, long entries, boolean isSealed) {
         Archive archive = archiveFor(writer, range);
         archive.wantedAtNanos = environment.clock().nanos();
         archive.neededUntilNanos = archive.wantedAtNanos + NEEDED_NANOS;
         long now = environment.clock().nanos();
-        long target = !archive.reading && archive.replay.next() < entries ? entries : 0;
+        archive.saidDurable = Math.max(archive.saidDurable, entries);
+        long target = isSealed && !archive.reading && archive.replay.next() < entries ? entries : 0;
         long restNanos = archive.pursuit.hasFailed() ? RETRY_NANOS : target > 0 ? 0 : need.restNanos;
         long dueAt = archive.pursuit.endedAtNanos() + restNanos;
-        if (!archive.reading && dueAt <= now && (entries == 0 || !archive.replay.reaches(entries))) {
+        if (!archive.reading && dueAt <= now && !(isSealed && archive.replay.reaches(entries))) {
             archive.replay.window.destinationReads(need == Need.NOW);
             readLive(writer, archive, target, () -> {});
         }
@@ -255,9 +259,15 @@ public final class ReplayCache {
         return archive == null || !archive.reading;
     }
 
-    void discardReadAhead(Incarnation writer) {
-        archives.computeIfPresent(
-                writer, (unused, archive) -> archive.closing || archive.reading || isNeeded(archive) ? archive : null);
+    void discardIfCluttered(Incarnation writer) {
+        Archive archive = archives.get(writer);
+        if (archive != null
+                && !archive.closing
+                && !archive.reading
+                && !isNeeded(archive)
+                && archive.replay.isCluttered()) {
+            archives.remove(writer);
+        }
     }
 
     /** Null if it is being read or closed, or if there is no room for it. */
@@ -266,6 +276,7 @@ public final class ReplayCache {
             return null;
         }
         Archive archive = wanted(writer);
+        archive.isShared = true;
         if (archive.closing || archive.reading) {
             return null;
         }
@@ -281,16 +292,26 @@ public final class ReplayCache {
     /** A whole replay is kept while any partition is on its way in, since that may yet need it. */
     public void release(boolean taking) {
         if (!further.isEmpty()) {
-            further.removeIf(archive -> !archive.reading && !isNeeded(archive));
+            further.removeIf(this::abandonIfNeedless);
         }
         if (!archives.isEmpty()) {
             long now = environment.clock().nanos();
+            archives.values().removeIf(this::abandonIfNeedless);
             archives.values()
                     .removeIf(archive -> archive.whole
                             ? !taking && previousLogs.isEmpty()
                             : !archive.reading && now - archive.wantedAtNanos > KEEP_NANOS);
             archives.forEach(this::allotRoom);
         }
+    }
+
+    /** A range may have come in another way meanwhile, and a large log would go on being read for seconds. */
+    private boolean abandonIfNeedless(Archive archive) {
+        boolean isNeedless = archive.isForIncoming && !archive.isShared && !archive.closing && !isNeeded(archive);
+        if (isNeedless) {
+            archive.replay.window.close();
+        }
+        return isNeedless;
     }
 
     /** Logs of one lineage don't count against each other, or the one that matters could find no room for good. */
@@ -318,9 +339,8 @@ public final class ReplayCache {
         archive.wasReadAhead = true;
         archive.pursuit.began(environment.clock().nanos());
         allotRoom(writer, archive);
-        CompletableFuture<Long> durable = entries > 0
-                ? CompletableFuture.completedFuture(entries)
-                : environment.logs().knownDurable(writer.logId());
+        CompletableFuture<Long> durable =
+                entries > 0 ? CompletableFuture.completedFuture(entries) : probe(sofar, archive.saidDurable);
         afterRead(
                 archive,
                 durable.thenCompose(end -> (hasFailed ? replayer.advance(sofar, end) : replayer.keepUp(sofar, end))
@@ -333,6 +353,15 @@ public final class ReplayCache {
                             end != null && end > 0, environment.clock().nanos());
                     whenRead.run();
                 });
+    }
+
+    /** Bookies don't know that a log's last entry is durable, and know nothing at all of one whose ledger is still empty. */
+    private CompletableFuture<Long> probe(Replay sofar, long saidDurable) {
+        Logs logs = environment.logs();
+        return (sofar.next() == 0
+                        ? logs.knownDurable(sofar.logId())
+                        : logs.knownDurableBeyond(sofar.logId(), sofar.next()))
+                .thenApply(end -> Math.max(end, saidDurable));
     }
 
     private void readClosed(Incarnation writer, Archive archive, Runnable whenRead) {
