@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 
 /** Decides whether a thread's sockets are busy enough to be polled, and when the next poll is due. */
-final class PollSchedule {
+public final class PollSchedule implements PollingIoHandler.Schedule {
     static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -19,7 +19,7 @@ final class PollSchedule {
     private long events;
     private boolean polling;
 
-    PollSchedule(long now) {
+    public PollSchedule(long now) {
         windowStartNanos = now;
     }
 
@@ -28,12 +28,13 @@ final class PollSchedule {
     }
 
     /** It counts from the start of the last poll, so a thread that has more than an interval's work never rests. */
-    long nanosUntilPoll(long now) {
-        return lastPollNanos + INTERVAL_NANOS - now;
+    @Override
+    public long nanosUntilPoll(long now) {
+        return polling ? lastPollNanos + INTERVAL_NANOS - now : AWAIT_SOCKETS;
     }
 
-    /** @param openSockets asked only now and then */
-    void served(int readySockets, IntSupplier openSockets, long beganAtNanos) {
+    @Override
+    public void served(int readySockets, IntSupplier openSockets, long beganAtNanos) {
         lastPollNanos = beganAtNanos;
         events += readySockets;
         long elapsed = beganAtNanos - windowStartNanos;

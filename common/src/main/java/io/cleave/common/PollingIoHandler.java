@@ -6,6 +6,7 @@ import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.Ticker;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicReference;
@@ -43,14 +44,30 @@ public final class PollingIoHandler implements IoHandler {
         WAKE_THREAD
     }
 
+    /** Its methods take turns, on the thread. */
+    public interface Schedule {
+        long AWAIT_SOCKETS = Long.MAX_VALUE;
+
+        /** For how long the thread ignores its sockets, or {@link #AWAIT_SOCKETS} if the first that is ready wakes it. */
+        long nanosUntilPoll(long now);
+
+        /** @param openSockets is to be asked only now and then */
+        void served(int readySockets, IntSupplier openSockets, long beganAtNanos);
+    }
+
     private final IoHandler sockets;
     private final Tasks tasks;
-    private final PollSchedule schedule = new PollSchedule(System.nanoTime());
+    private final Schedule schedule;
     private final Queue<IoRegistration> registrations = new ArrayDeque<>();
     private final IntSupplier openSockets = this::countOpenSockets;
     private final AtomicReference<@Nullable Thread> sleeper = new AtomicReference<>();
 
     PollingIoHandler(IoHandler sockets, Tasks tasks) {
+        this(sockets, tasks, new PollSchedule(System.nanoTime()));
+    }
+
+    private PollingIoHandler(IoHandler sockets, Tasks tasks, Schedule schedule) {
+        this.schedule = schedule;
         this.sockets = sockets;
         this.tasks = tasks;
     }
@@ -61,11 +78,18 @@ public final class PollingIoHandler implements IoHandler {
         return thread -> new PollingIoHandler(nio.newHandler(thread), tasks);
     }
 
+    /** For one thread with NIO channels, which tasks and timers wake. */
+    public static IoHandlerFactory newFactory(Schedule schedule) {
+        IoHandlerFactory nio = NioIoHandler.newFactory();
+        return thread -> new PollingIoHandler(nio.newHandler(thread), Tasks.WAKE_THREAD, schedule);
+    }
+
     @Override
     public int run(IoHandlerContext context) {
-        boolean polling = schedule.isPolling();
+        long sleepNanos = schedule.nanosUntilPoll(System.nanoTime());
+        boolean polling = sleepNanos != Schedule.AWAIT_SOCKETS;
         if (polling) {
-            sleepUntilPoll(context);
+            sleepUntilPoll(context, sleepNanos);
         }
         long began = System.nanoTime();
         int ready = sockets.run(polling ? WITHOUT_BLOCKING : context);
@@ -73,13 +97,17 @@ public final class PollingIoHandler implements IoHandler {
         return ready;
     }
 
-    private void sleepUntilPoll(IoHandlerContext context) {
+    private void sleepUntilPoll(IoHandlerContext context, long nanos) {
         if (tasks == Tasks.WAKE_THREAD) {
             // Set before looking for tasks, so that one posted in between finds somebody to wake.
             sleeper.set(Thread.currentThread());
         }
         if (tasks == Tasks.WAIT_FOR_POLL || context.canBlock()) {
-            LockSupport.parkNanos(schedule.nanosUntilPoll(System.nanoTime()));
+            // A timer may be as late as a socket's usual poll.
+            long untilTimer = Math.max(
+                    PollSchedule.INTERVAL_NANOS,
+                    context.delayNanos(Ticker.systemTicker().nanoTime()));
+            LockSupport.parkNanos(Math.min(nanos, untilTimer));
         }
         sleeper.set(null);
     }

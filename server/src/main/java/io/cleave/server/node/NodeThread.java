@@ -26,6 +26,7 @@ import io.cleave.core.transaction.TransactionRequest;
 import io.cleave.core.transaction.TransactorView;
 import io.cleave.server.kafka.memory.AppendGate;
 import io.cleave.server.kafka.memory.BulkAppends;
+import io.cleave.server.kafka.memory.WriteClock;
 import io.cleave.server.net.Sockets;
 import io.cleave.server.process.FailStop;
 import io.cleave.server.util.Alarm;
@@ -63,6 +64,7 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
     private final long lingerNanos;
     private final AppendGate gate;
     private final BulkAppends bulk = new BulkAppends(this::wake);
+    private final WriteClock clock = new WriteClock(this::wake);
     private final AtomicLong bytesWhileAsleep = new AtomicLong();
     private final Queue<Consumer<Node>> controlTasks = new ConcurrentLinkedQueue<>();
     private final Queue<ClientTask> clientTasks = new ConcurrentLinkedQueue<>();
@@ -83,10 +85,14 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
     private volatile LongPredicate knownCarriers = hash -> false;
     private volatile boolean closed;
 
+    /** Whether the last turn left work undone. */
+    private boolean isBehind;
+
     NodeThread(Duration linger, AppendGate gate) {
         lingerNanos = linger.toNanos();
         this.gate = gate;
         gate.pace(bulk);
+        gate.setClock(clock);
     }
 
     void start(Node node, Runnable afterTick) {
@@ -126,7 +132,7 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
 
     /** A wake-up costs more than most requests do, so a thread that will wake within that delay is left asleep. */
     private void wakeWithin(long timeoutNanos, long now) {
-        if (timeoutNanos == 0 || wakeAtNanos - now > timeoutNanos) {
+        if ((timeoutNanos == 0 || wakeAtNanos - now > timeoutNanos) && !clock.holdsWake(now)) {
             wake();
         }
     }
@@ -138,7 +144,7 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
     }
 
     private void takeTurn(Node node, Runnable afterTick) {
-        if (closed) {
+        if (closed || waitsForRead()) {
             return;
         }
         serve(controlTasks, node);
@@ -149,6 +155,7 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
         dueAt = Math.min(dueAt, bulk.update(node.crowding(), now));
         long gathersUntil = Math.min(node.gathersUntilNanos(), now + lingerNanos);
         gathering = gathersUntil > now;
+        clock.willWriteAt(Math.max(gathersUntil, now));
         wakeAtNanos = gathering ? Math.min(dueAt, gathersUntil) : dueAt;
         advice = node.advice();
         afterTick.run();
@@ -158,12 +165,29 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
         if (clientTasks.isEmpty()) {
             gate.open();
         }
-        if (controlTasks.isEmpty() && clientTasks.isEmpty() && relaysTasks.isEmpty()) {
+        isBehind = !controlTasks.isEmpty() || !clientTasks.isEmpty() || !relaysTasks.isEmpty();
+        if (!isBehind) {
             alarm.set(wakeAtNanos);
         } else if (!awake.getAndSet(true)) {
             // Unlike a plain task, this lets the sockets be served first.
             loop.schedule(turn, 0, TimeUnit.NANOSECONDS);
         }
+    }
+
+    /** If the quiet writers' appends are being read just now, they would miss this write by a moment and wait for a whole further one. */
+    private boolean waitsForRead() {
+        long now = System.nanoTime();
+        long until = clock.readOwedUntil(now);
+        if (until == WriteClock.NEVER || isBehind || !controlTasks.isEmpty()) {
+            return false;
+        }
+        alarm.set(until);
+        clock.wakeAfterRead();
+        awake.set(false);
+        if (clock.readOwedUntil(now) == WriteClock.NEVER || !controlTasks.isEmpty()) {
+            wake();
+        }
+        return true;
     }
 
     private static void serve(Queue<Consumer<Node>> tasks, Node node) {

@@ -1,11 +1,17 @@
 package io.cleave.server.kafka.login;
 
 import io.cleave.common.PollingIoHandler;
+import io.cleave.server.kafka.wire.PortThread;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
 
@@ -17,6 +23,7 @@ final class IoThreads extends MultiThreadIoEventLoopGroup {
     static final int CONNECTIONS_PER_THREAD = 64;
 
     private final List<IoEventLoop> loops = new ArrayList<>();
+    private final Map<EventLoop, PortThread> byLoop = new HashMap<>();
     private final AtomicInteger turn = new AtomicInteger();
     private final int usual;
     private final IntSupplier connections;
@@ -30,6 +37,11 @@ final class IoThreads extends MultiThreadIoEventLoopGroup {
         this.usual = usual;
         this.connections = connections;
         forEach(loop -> loops.add((IoEventLoop) loop));
+        loops.forEach(loop -> byLoop.put(loop, new PortThread(loop)));
+    }
+
+    PortThread of(Channel channel) {
+        return Objects.requireNonNull(byLoop.get(channel.eventLoop()));
     }
 
     /** The second set takes the new connections until it has as many as the first. */

@@ -9,6 +9,7 @@ import io.cleave.server.kafka.wire.Connection;
 import io.cleave.server.kafka.wire.ConnectionHandler;
 import io.cleave.server.kafka.wire.RequestMetrics;
 import io.cleave.server.kafka.wire.SlicedWrites;
+import io.cleave.server.kafka.wire.ThreadChoice;
 import io.cleave.server.metrics.Metric;
 import io.cleave.server.metrics.Samples;
 import io.cleave.server.net.PendingChannels;
@@ -21,7 +22,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -44,7 +44,8 @@ public final class KafkaPort implements AutoCloseable {
     private final Optional<Security> security;
     private final AuditLog audit;
     private final Supplier<ConnectionHandler> conversations;
-    private final EventLoopGroup threads;
+    private final IoThreads threads;
+    private final Optional<QuietThread> quiet;
     private final ChannelGroup sockets = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final AtomicInteger connections = new AtomicInteger();
     private final PendingChannels unauthenticated;
@@ -76,6 +77,7 @@ public final class KafkaPort implements AutoCloseable {
         this.conversations = conversations;
         unauthenticated = new PendingChannels(limits.unauthenticatedConnections());
         threads = new IoThreads(limits.threads(), connections::get);
+        quiet = budgets.appends().clock().map(clock -> new QuietThread(clock, connections::get));
     }
 
     public void listen(Address address) {
@@ -123,6 +125,7 @@ public final class KafkaPort implements AutoCloseable {
 
     @Override
     public void close() {
+        quiet.ifPresent(QuietThread::close);
         threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
     }
 
@@ -161,7 +164,9 @@ public final class KafkaPort implements AutoCloseable {
                 refuseTenant(channel, principal);
             }
         } else {
-            Connection connection = new Connection(channel, limits, budgets, handler, principal);
+            ThreadChoice choice = new ThreadChoice(
+                    threads.of(channel), quiet.map(QuietThread::seat).orElse(null));
+            Connection connection = new Connection(channel, limits, budgets, handler, principal, choice);
             channel.pipeline()
                     .addLast(new SlicedWrites())
                     .addLast(

@@ -3,6 +3,7 @@ package io.cleave.server.kafka.memory;
 import io.cleave.server.security.Principal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ public final class AppendGate {
 
     private volatile boolean shut;
     private volatile @Nullable BulkAppends bulk;
+    private volatile @Nullable WriteClock clock;
     private long shutAtNanos;
     private long earlierShutNanos;
 
@@ -31,6 +33,15 @@ public final class AppendGate {
     /** A gateway has no log, and lets all appends in alike. */
     public void pace(BulkAppends appends) {
         bulk = appends;
+    }
+
+    /** Before the port is made. A gateway has none either. */
+    public void setClock(WriteClock logsClock) {
+        clock = logsClock;
+    }
+
+    public Optional<WriteClock> clock() {
+        return Optional.ofNullable(clock);
     }
 
     /** Returns true if a request of that size may begin. Otherwise it may once {@code granted} is called, on any thread. */

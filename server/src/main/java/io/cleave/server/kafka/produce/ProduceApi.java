@@ -111,7 +111,11 @@ public final class ProduceApi {
             ProduceRequest asked,
             TopicAuthorizer.@Nullable Decisions decisions) {
         Production production = new Production(request, route, asked, decisions);
-        if (isCostlyToCheck(asked) || SlicedAppends.areNeededFor(request)) {
+        boolean takesTurns = isCostlyToCheck(asked) || SlicedAppends.areNeededFor(request);
+        if (takesTurns || asked.relayTicket() != null || asked.transaction() != null) {
+            request.readPromptly();
+        }
+        if (takesTurns) {
             request.inTurnOn(inflaters.apply(request.access().principalName()), () -> {
                 // A producer that wants no answer may well hang up at once.
                 if (asked.acks() != 0 && request.hasLostItsClient()) {

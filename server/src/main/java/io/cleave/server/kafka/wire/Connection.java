@@ -21,9 +21,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,7 +55,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     private final OpenRequests open;
     private final Inbox inbox;
     private final Outbox outbox;
-    private final Future<?> watchdog;
+    private final ConnectionThread thread;
+    private final ThreadChoice threadChoice;
     private final IdleConnections.Entry place;
     private volatile @Nullable Supplier<@Nullable Throttles> ownersThrottles;
     private boolean used;
@@ -69,6 +68,18 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
     public Connection(
             Channel channel, Limits limits, MemoryPools budgets, ConnectionHandler handler, Principal principal) {
+        this(channel, limits, budgets, handler, principal, new ThreadChoice(new PortThread(channel.eventLoop()), null));
+    }
+
+    /** On the thread that it begins on. */
+    public Connection(
+            Channel channel,
+            Limits limits,
+            MemoryPools budgets,
+            ConnectionHandler handler,
+            Principal principal,
+            ThreadChoice threadChoice) {
+        this.threadChoice = threadChoice;
         this.principal = principal;
         this.channel = channel;
         machine = PendingChannels.sourceOf(channel);
@@ -78,7 +89,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         inbox = new Inbox(this, channel, open);
         outbox = new Outbox(this, channel, open);
         place = budgets.idle().new Entry(principal.name(), () -> post(() -> PendingChannels.drop(channel)));
-        watchdog = channel.eventLoop().scheduleWithFixedDelay(guarded(this::dropIfStalled), 1, 1, TimeUnit.SECONDS);
+        thread = new ConnectionThread(channel, threadChoice.prompt, guarded(this::dropIfStalled));
     }
 
     @Override
@@ -103,7 +114,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         closed = true;
-        watchdog.cancel(false);
+        thread.stopChecks();
         place.setIdle(false);
         principal.disconnected(principalEnded);
         inbox.close();
@@ -147,11 +158,11 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     Executor thread() {
-        return channel.eventLoop();
+        return thread;
     }
 
     boolean isOnItsThread() {
-        return channel.eventLoop().inEventLoop();
+        return thread.isHere();
     }
 
     boolean isOpen() {
@@ -222,15 +233,20 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     void passOn(MemoryPools gatewaysBudgets, Supplier<@Nullable Throttles> throttles) {
         budgets = gatewaysBudgets.shareOf(principal);
         ownersThrottles = throttles;
+        readPromptly();
+    }
+
+    void readPromptly() {
+        threadChoice.readPromptly();
     }
 
     void schedule(Duration delay, Runnable task) {
-        var unused = channel.eventLoop().schedule(guarded(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+        thread.schedule(delay, guarded(task));
     }
 
     /** From any thread. */
     void throttle(long nanos) {
-        if (!channel.eventLoop().inEventLoop()) {
+        if (!thread.isHere()) {
             post(() -> throttle(nanos));
         } else {
             inbox.throttle(nanos);
@@ -254,7 +270,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     void hangUp(String reason) {
         if (channel.isOpen()) {
             LOG.info("Closing the connection from {}: {}", channel.remoteAddress(), reason);
-            channel.close();
+            if (thread.isHere() || !post(channel::close)) {
+                channel.close();
+            }
         }
     }
 
@@ -270,7 +288,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
     /** From any thread. An empty response sends nothing. */
     void finish(Slot slot, ByteBuf response) {
-        if (channel.eventLoop().inEventLoop()) {
+        if (thread.isHere()) {
             outbox.send(slot, response);
         } else if (!post(() -> outbox.send(slot, response))) {
             response.release();
@@ -291,6 +309,16 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         clientKind.note(request.api().key(), request.version(), frame.getInt(4), slot.admittedAtNanos);
         RequestAccess access = request.access();
         request.guarded(access.isOpen() ? () -> handler.handle(request) : () -> access.refuse(request));
+        PortThread best =
+                threadChoice.after(request.api(), slot.requestBytes(), thread.current(), request.arrivedAtNanos());
+        if (!best.equals(thread.current()) && mayMove() && thread.moveTo(best, this::mayMove, inbox::release)) {
+            inbox.hold();
+        }
+    }
+
+    /** The socket's wish for room, and a throttle's timer, would stay behind. */
+    private boolean mayMove() {
+        return outbox.isEmpty() && !inbox.isThrottled();
     }
 
     private void dropIfStalled() {
@@ -343,7 +371,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     /** False if the node is stopping. */
     boolean post(Runnable task) {
         try {
-            channel.eventLoop().execute(task);
+            thread.execute(task);
             return true;
         } catch (RejectedExecutionException e) {
             return false;

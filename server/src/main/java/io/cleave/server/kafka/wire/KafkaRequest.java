@@ -102,6 +102,11 @@ public final class KafkaRequest {
         return tags;
     }
 
+    /** For an append that doesn't go straight to this node's log. See {@link ThreadChoice}. I/O thread only. */
+    public void readPromptly() {
+        connection.readPromptly();
+    }
+
     /** Only a new connection shows that the next request was sent after this one's answer. */
     public void closeAfterAnswer() {
         slot.last = true;
