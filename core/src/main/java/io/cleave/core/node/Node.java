@@ -294,6 +294,13 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         append(ringVersion, environment.clock().nanos(), appends, answer);
     }
 
+    /** For appends that are about to come in requests of their own. It changes nothing but the CPU's cache. */
+    public void prefetch(List<Append> appends) {
+        if (owner != null) {
+            owner.state.topics.prefetch(appends);
+        }
+    }
+
     /** @param arrivedAtNanos when the request reached this process, from which its latency is measured */
     public void append(long ringVersion, long arrivedAtNanos, List<Append> appends, Consumer<List<Appended>> answer) {
         RequestHandler handler = handlerFor(ringVersion);

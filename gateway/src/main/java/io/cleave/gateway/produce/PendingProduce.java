@@ -5,12 +5,12 @@ import io.cleave.core.ring.ProducerTransaction;
 import io.cleave.gateway.forward.RetryPolicy;
 import io.cleave.server.kafka.common.Batches;
 import io.cleave.server.kafka.common.Refusal;
-import io.cleave.server.kafka.common.TopicIds;
 import io.cleave.server.kafka.common.Unkeyed;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.produce.BatchChecker;
 import io.cleave.server.kafka.produce.ProduceApi;
 import io.cleave.server.kafka.produce.ProduceRequest;
+import io.cleave.server.kafka.produce.ProduceRequest.Part;
 import io.cleave.server.kafka.produce.ProducerKind;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.RequestMetrics;
@@ -20,8 +20,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
-import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
@@ -77,17 +75,17 @@ public final class PendingProduce {
         arrivedAtNanos = nowNanos;
         isAwaited = asked.acks() != 0;
         transaction = asked.transaction();
-        batches = new ArrayList<>(asked.topics().size());
-        response = new ProduceResponseData()
-                .setResponses(new TopicProduceResponseCollection(asked.topics().size() + 1));
-        for (TopicProduceData topic : asked.topics()) {
+        List<Part> parts = asked.parts();
+        batches = new ArrayList<>(parts.size());
+        response = new ProduceResponseData().setResponses(new TopicProduceResponseCollection(parts.size() + 1));
+        for (int place = 0; place < parts.size(); ) {
+            Part first = parts.get(place);
             TopicProduceResponse answers = Unkeyed.produced(response.responses().size())
-                    .setName(topic.name())
-                    .setTopicId(topic.topicId());
-            PartitionRef first = TopicIds.firstPartition(topic);
-            for (PartitionProduceData partition : topic.partitionData()) {
-                answers.partitionResponses()
-                        .add(admit(asked.acks(), first.sibling(partition.index()), ProduceApi.batchOf(partition)));
+                    .setName(first.partition().topic())
+                    .setTopicId(first.topicId());
+            for (int end = place + first.partsOfTopic(); place < end; place++) {
+                Part part = parts.get(place);
+                answers.partitionResponses().add(admit(asked.acks(), part.partition(), part.batch()));
             }
             response.responses().add(answers);
         }

@@ -471,7 +471,7 @@ class AppendRouterTest {
                 TopicProduceData data = new TopicProduceData()
                         .setName(topic)
                         .setPartitionData(List.of(new PartitionProduceData().setRecords(records)));
-                ProduceRequest request = new ProduceRequest((short) -1, 30_000, List.of(data), null, null);
+                ProduceRequest request = ProduceRequests.of(data);
                 router.add(new PendingProduce(
                         this, request, ProducerKind.OTHER, false, REQUEST_BYTES, owners.nanos - ageNanos, response -> {
                             PartitionProduceResponse answer = response.responses()

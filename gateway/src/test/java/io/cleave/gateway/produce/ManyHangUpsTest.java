@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.server.kafka.produce.ProduceRequest;
 import io.cleave.server.kafka.produce.ProducerKind;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
@@ -43,7 +42,7 @@ class ManyHangUpsTest {
                 .setPartitionData(IntStream.range(0, PARTITIONS)
                         .mapToObj(index -> new PartitionProduceData().setIndex(index))
                         .toList());
-        ProduceRequest request = new ProduceRequest((short) -1, 30_000, List.of(topic), null, null);
+        ProduceRequest request = ProduceRequests.of(topic);
         router.add(new PendingProduce(wide, request, ProducerKind.OTHER, false, 1, owners.nanos, response -> {}));
         wide.looks = 0;
 

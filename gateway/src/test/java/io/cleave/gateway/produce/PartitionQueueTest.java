@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.server.kafka.produce.ProduceApi;
-import io.cleave.server.kafka.produce.ProduceRequest;
 import io.cleave.server.kafka.produce.ProducerKind;
 import java.util.Collections;
 import java.util.HashSet;
@@ -80,14 +79,8 @@ class PartitionQueueTest {
         TopicProduceData topic = new TopicProduceData()
                 .setName("t")
                 .setPartitionData(Collections.nCopies(batches, new PartitionProduceData()));
-        var production = new PendingProduce(
-                this,
-                new ProduceRequest((short) -1, 30_000, List.of(topic), null, null),
-                ProducerKind.OTHER,
-                false,
-                0,
-                0,
-                any -> {});
+        var production =
+                new PendingProduce(this, ProduceRequests.of(topic), ProducerKind.OTHER, false, 0, 0, any -> {});
         PartitionQueue queue = new PartitionQueue(new PartitionQueue.Key(this, production.batches.get(0).partition));
         queue.batches.addAll(production.batches);
         return queue;

@@ -33,6 +33,7 @@ import io.cleave.server.util.Alarm;
 import io.cleave.server.util.Timers;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -43,6 +44,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one thread that calls a {@link Node}. Everybody else posts to it, and bounds what they have outstanding. Between the
@@ -59,7 +61,11 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
     /** Enough to bring the log's next write well forward. */
     private static final int BURST_BYTES = 32 << 10;
 
-    private record ClientTask(long queuedAtNanos, Consumer<Node> work) {}
+    /** Their topics' cache misses overlap. More wouldn't stay in the cache until their turn. */
+    private static final int LONE_APPENDS_PREFETCHED = 16;
+
+    /** @param loneAppend if that is all that it brings */
+    private record ClientTask(long queuedAtNanos, @Nullable Append loneAppend, Consumer<Node> work) {}
 
     private final long lingerNanos;
     private final AppendGate gate;
@@ -72,6 +78,7 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
     /** The gate doesn't hold relays back. In one queue with them, direct writers would find it shut for as long as the node is behind. */
     private final Queue<Consumer<Node>> relaysTasks = new ConcurrentLinkedQueue<>();
 
+    private final List<Append> nextAppends = new ArrayList<>();
     private final EventLoop loop = Sockets.thread("node", false);
 
     /** Whether a turn will come without being asked for. Before the start and after the end, nobody is to ask. */
@@ -122,12 +129,12 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
     }
 
     private void postForClient(Consumer<Node> task, long timeoutNanos) {
-        postForClient(task, System.nanoTime(), timeoutNanos);
+        postForClient(new ClientTask(System.nanoTime(), null, task), timeoutNanos);
     }
 
-    private void postForClient(Consumer<Node> task, long now, long timeoutNanos) {
-        clientTasks.add(new ClientTask(now, task));
-        wakeWithin(timeoutNanos, now);
+    private void postForClient(ClientTask task, long timeoutNanos) {
+        clientTasks.add(task);
+        wakeWithin(timeoutNanos, task.queuedAtNanos());
     }
 
     /** A wake-up costs more than most requests do, so a thread that will wake within that delay is left asleep. */
@@ -200,7 +207,10 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
     private void serveClients(Node node) {
         long now = System.nanoTime();
         long tickAt = now + MAX_NANOS_PER_TICK;
-        while (now < tickAt && !clientTasks.isEmpty()) {
+        for (int prefetched = 0; now < tickAt && !clientTasks.isEmpty(); prefetched--) {
+            if (prefetched == 0) {
+                prefetched = prefetchNext(node);
+            }
             ClientTask task = clientTasks.remove();
             if (now - task.queuedAtNanos() > lingerNanos + MAX_QUEUE_DELAY_NANOS) {
                 gate.shut();
@@ -210,6 +220,24 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
             task.work().accept(node);
             now = System.nanoTime();
         }
+    }
+
+    /** Returns how many tasks it has looked at. A request with several appends prefetches its own. */
+    private int prefetchNext(Node node) {
+        int tasks = 0;
+        for (ClientTask task : clientTasks) {
+            if (task.loneAppend() != null) {
+                nextAppends.add(task.loneAppend());
+            }
+            if (++tasks == LONE_APPENDS_PREFETCHED) {
+                break;
+            }
+        }
+        if (nextAppends.size() > 1) {
+            node.prefetch(nextAppends);
+        }
+        nextAppends.clear();
+        return tasks;
     }
 
     @Override
@@ -227,7 +255,9 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
                 };
         // A transaction waits for three writes in a row, so it waits for no linger.
         boolean isTransactional = !appends.isEmpty() && appends.get(0).transaction() != null;
-        postForClient(task, now, isTransactional ? 0 : timeoutNanos(bytes));
+        postForClient(
+                new ClientTask(now, appends.size() == 1 ? appends.get(0) : null, task),
+                isTransactional ? 0 : timeoutNanos(bytes));
     }
 
     /** The log writes sooner once it has enough, but a sleeping node can't see a burst arrive, such as a split's child. */

@@ -31,6 +31,11 @@ public final class WrongNodeDetector {
 
     private static final int MIN_REFUSALS = 5;
 
+    /** A Produce response that needn't be laid out to tell this. */
+    public interface FirstError {
+        short firstError();
+    }
+
     private volatile boolean isRightNode;
     private volatile boolean countsAppendsAndFetches;
     private int refusals;
@@ -48,6 +53,9 @@ public final class WrongNodeDetector {
 
     /** Whether the connection should be closed after this response. */
     public boolean isLastResponse(ApiMessage response, long nowNanos) {
+        if (response instanceof FirstError produced) {
+            return !isRightNode && countsAppendsAndFetches && count(meansAnotherNode(produced.firstError()), nowNanos);
+        }
         Stream<Short> errors = isRightNode ? null : errorsOf(response);
         return errors != null
                 && count(

@@ -4,9 +4,9 @@ import io.cleave.common.Tags;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TopicId;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.protocol.types.RawTaggedField;
 import org.jspecify.annotations.Nullable;
 
@@ -38,18 +38,15 @@ public final class TopicIds {
         return PartitionRef.identified(new TopicId(id.getMostSignificantBits(), id.getLeastSignificantBits()), index);
     }
 
-    /** Partition 0 of a topic that a producer or a gateway writes to. */
-    public static PartitionRef firstPartition(TopicProduceData topic) {
-        if (!topic.name().isEmpty()) {
-            return partition(topic.name(), topic.topicId(), 0);
-        }
-        for (RawTaggedField field : topic.unknownTaggedFields()) {
+    /** Partition 0 of a topic that a gateway writes to by its id, if these tags of a topic have one. */
+    public static @Nullable PartitionRef firstPartitionIn(List<RawTaggedField> tags) {
+        for (RawTaggedField field : tags) {
             if (field.tag() == Tags.TOPIC_ID && field.size() == BYTES) {
                 ByteBuffer id = ByteBuffer.wrap(field.data());
                 return PartitionRef.identified(new TopicId(id.getLong(), id.getLong()), 0);
             }
         }
-        return partition(topic.name(), topic.topicId(), 0);
+        return null;
     }
 
     public static RawTaggedField tagOf(TopicId id) {

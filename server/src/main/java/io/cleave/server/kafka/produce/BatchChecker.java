@@ -53,10 +53,11 @@ public final class BatchChecker {
             "a transactional batch needs a producer and a transactional id, and can't be relayed");
 
     private final CRC32C checksum = new CRC32C();
-    private final BufferSupplier buffers = BufferSupplier.create();
+
     private final HeaderLimit headers = new HeaderLimit();
     private final boolean digests;
     private final List<Append> accepted;
+    private BufferSupplier buffers = BufferSupplier.NO_CACHING;
     private int inflatableBytes;
     private int grownBytes;
 
@@ -181,6 +182,9 @@ public final class BatchChecker {
         int allowance = Math.min(inflatableBytes, Batches.MAX_INFLATED_BYTES);
         // Paid in advance, because an attempt that fails may have done all that work.
         inflatableBytes -= allowance;
+        if (Batches.isCompressed(batch) && buffers.equals(BufferSupplier.NO_CACHING)) {
+            buffers = BufferSupplier.create();
+        }
         ByteBuffer records = allowance == 0 ? null : Batches.records(batch, allowance, buffers);
         if (records != null) {
             inflatableBytes += allowance - Math.min(allowance, records.limit());

@@ -1,33 +1,31 @@
 package io.cleave.server.kafka.produce;
 
+import io.cleave.server.kafka.clients.WrongNodeDetector;
 import io.cleave.server.kafka.common.Refusal;
 import io.cleave.server.kafka.common.Unkeyed;
+import io.cleave.server.kafka.produce.ProduceRequest.Part;
+import io.cleave.server.kafka.wire.FlatAnswer;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
-import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.MessageSizeAccumulator;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.protocol.Writable;
-import org.apache.kafka.common.protocol.types.RawTaggedField;
-import org.apache.kafka.common.protocol.types.RawTaggedFieldWriter;
-import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A Produce response that holds two numbers for each batch, by the batch's place in the request, and writes them beside the
- * request's own names. Kafka's class needs a dozen objects for each. It still writes old versions, hints at leaders and records' errors.
+ * request's own names. Kafka's class needs a dozen objects for each. It still writes hints at leaders and records' errors.
  */
-final class ProduceAnswer extends ProduceResponseData {
+final class ProduceAnswer extends ProduceResponseData implements FlatAnswer, WrongNodeDetector.FirstError {
     private static final long NONE = -1;
 
-    /** An index, an error code, an offset, a time, a log start, no records' errors and no tagged fields. */
-    private static final int BATCH_BYTES = Integer.BYTES + Short.BYTES + 3 * Long.BYTES + 2;
+    private static final short FIRST_VERSION_WITH_LOG_START = 5;
+    private static final short FIRST_VERSION_WITH_MESSAGES = 8;
 
-    private final List<TopicProduceData> topics;
+    private final List<Part> parts;
     private final long[] offsetsAndTimes;
     private @Nullable Refusal @Nullable [] refusals;
     private @Nullable LeaderIdAndEpoch @Nullable [] leaders;
@@ -37,13 +35,9 @@ final class ProduceAnswer extends ProduceResponseData {
 
     private boolean isLaidOut;
 
-    ProduceAnswer(List<TopicProduceData> topics) {
-        this.topics = topics;
-        int batches = 0;
-        for (TopicProduceData topic : topics) {
-            batches += topic.partitionData().size();
-        }
-        offsetsAndTimes = new long[2 * batches];
+    ProduceAnswer(List<Part> parts) {
+        this.parts = parts;
+        offsetsAndTimes = new long[2 * parts.size()];
     }
 
     int batches() {
@@ -86,14 +80,16 @@ final class ProduceAnswer extends ProduceResponseData {
     public TopicProduceResponseCollection responses() {
         if (!isLaidOut) {
             isLaidOut = true;
-            int place = 0;
-            for (TopicProduceData topic : topics) {
+            for (int place = 0; place < parts.size(); ) {
+                Part first = parts.get(place);
                 TopicProduceResponse answers = Unkeyed.produced(
                                 super.responses().size())
-                        .setName(topic.name())
-                        .setTopicId(topic.topicId());
-                for (PartitionProduceData partition : topic.partitionData()) {
-                    answers.partitionResponses().add(layOut(place++).setIndex(partition.index()));
+                        .setName(first.partition().topic())
+                        .setTopicId(first.topicId());
+                for (int end = place + first.partsOfTopic(); place < end; place++) {
+                    answers.partitionResponses()
+                            .add(layOut(place)
+                                    .setIndex(parts.get(place).partition().index()));
                 }
                 super.responses().add(answers);
             }
@@ -118,72 +114,106 @@ final class ProduceAnswer extends ProduceResponseData {
     }
 
     @Override
+    public short firstError() {
+        return parts.isEmpty() ? 0 : errorAt(0);
+    }
+
+    @Override
     public void addSize(MessageSizeAccumulator size, ObjectSerializationCache cache, short version) {
-        if (needsKafkasWriter(version)) {
+        if (needsKafkasWriter()) {
             responses();
             super.addSize(size, cache, version);
-            return;
-        }
-        int place = 0;
-        for (TopicProduceData topic : topics) {
-            int batches = topic.partitionData().size();
-            size.addBytes(
-                    version >= ProduceRequest.FIRST_VERSION_WITH_IDS
-                            ? 2 * Long.BYTES
-                            : withLength(Utils.utf8Length(topic.name())));
-            size.addBytes(ByteUtils.sizeOfUnsignedVarint(batches + 1) + 1);
-            for (int end = place + batches; place < end; place++) {
-                String message = messageAt(place);
-                size.addBytes(BATCH_BYTES + withLength(message == null ? 0 : Utils.utf8(message).length));
-            }
-        }
-        size.addBytes(ByteUtils.sizeOfUnsignedVarint(topics.size() + 1) + Integer.BYTES);
-        size.addBytes(ByteUtils.sizeOfUnsignedVarint(unknownTaggedFields().size()));
-        for (RawTaggedField field : unknownTaggedFields()) {
-            size.addBytes(ByteUtils.sizeOfUnsignedVarint(field.tag())
-                    + ByteUtils.sizeOfUnsignedVarint(field.size())
-                    + field.size());
+        } else {
+            size.addBytes(flatBytes(version));
         }
     }
 
     @Override
     public void write(Writable out, ObjectSerializationCache cache, short version) {
-        if (needsKafkasWriter(version)) {
+        if (needsKafkasWriter()) {
             super.write(out, cache, version);
-            return;
+        } else {
+            ByteBuffer flat = ByteBuffer.allocate(flatBytes(version));
+            writeFlat(flat, version);
+            out.writeByteArray(flat.array());
         }
-        out.writeUnsignedVarint(topics.size() + 1);
-        int place = 0;
-        for (TopicProduceData topic : topics) {
+    }
+
+    @Override
+    public int flatBytes(short version) {
+        if (needsKafkasWriter()) {
+            return NEEDS_KAFKAS_WRITER;
+        }
+        FlatLayout layout = FlatLayout.of(version);
+        int batchBytes = Integer.BYTES
+                + Short.BYTES
+                + (version >= FIRST_VERSION_WITH_LOG_START ? 3 : 2) * Long.BYTES
+                + layout.bytesOf(List.of());
+        int bytes = layout.bytesOfCount(topics()) + Integer.BYTES + layout.bytesOf(unknownTaggedFields());
+        for (int place = 0; place < parts.size(); place++) {
+            Part part = parts.get(place);
+            if (part.partsOfTopic() > 0) {
+                bytes += version >= ProduceRequest.FIRST_VERSION_WITH_IDS
+                        ? 2 * Long.BYTES
+                        : layout.bytesOf(part.partition().topic());
+                bytes += layout.bytesOfCount(part.partsOfTopic()) + layout.bytesOf(List.of());
+            }
+            bytes += batchBytes;
+            if (version >= FIRST_VERSION_WITH_MESSAGES) {
+                bytes += layout.bytesOfCount(0) + layout.bytesOf(messageAt(place));
+            }
+        }
+        return bytes;
+    }
+
+    @Override
+    public void writeFlat(ByteBuffer out, short version) {
+        FlatLayout layout = FlatLayout.of(version);
+        layout.writeCount(out, topics());
+        for (int place = 0; place < parts.size(); ) {
+            Part first = parts.get(place);
             if (version >= ProduceRequest.FIRST_VERSION_WITH_IDS) {
-                out.writeUuid(topic.topicId());
+                out.putLong(first.topicId().getMostSignificantBits())
+                        .putLong(first.topicId().getLeastSignificantBits());
             } else {
-                writeText(out, topic.name());
+                layout.write(out, first.partition().topic());
             }
-            out.writeUnsignedVarint(topic.partitionData().size() + 1);
-            for (PartitionProduceData partition : topic.partitionData()) {
-                writeBatch(out, partition.index(), place++);
+            layout.writeCount(out, first.partsOfTopic());
+            for (int end = place + first.partsOfTopic(); place < end; place++) {
+                writeBatch(out, version, place);
             }
-            out.writeUnsignedVarint(0); // no tagged fields
+            layout.write(out, List.of());
         }
-        out.writeInt(throttleTimeMs());
-        out.writeUnsignedVarint(unknownTaggedFields().size());
-        RawTaggedFieldWriter.forFields(unknownTaggedFields()).writeRawTags(out, Integer.MAX_VALUE);
+        out.putInt(throttleTimeMs());
+        layout.write(out, unknownTaggedFields());
     }
 
-    private void writeBatch(Writable out, int index, int place) {
-        out.writeInt(index);
-        out.writeShort(errorAt(place));
-        out.writeLong(offsetsAndTimes[2 * place]);
-        out.writeLong(offsetsAndTimes[2 * place + 1]);
-        out.writeLong(NONE); // the log's start
-        out.writeUnsignedVarint(1); // an empty list of records' errors
-        writeText(out, messageAt(place));
-        out.writeUnsignedVarint(0); // no tagged fields
+    private void writeBatch(ByteBuffer out, short version, int place) {
+        FlatLayout layout = FlatLayout.of(version);
+        out.putInt(parts.get(place).partition().index())
+                .putShort(errorAt(place))
+                .putLong(offsetsAndTimes[2 * place])
+                .putLong(offsetsAndTimes[2 * place + 1]);
+        if (version >= FIRST_VERSION_WITH_LOG_START) {
+            out.putLong(NONE);
+        }
+        if (version >= FIRST_VERSION_WITH_MESSAGES) {
+            layout.writeCount(out, 0); // records' errors
+            layout.write(out, messageAt(place));
+        }
+        layout.write(out, List.of());
     }
 
-    private boolean needsKafkasWriter(short version) {
-        return version < ProduceRequest.FIRST_FLEXIBLE_VERSION || leaders != null || !badRecords.isEmpty();
+    private int topics() {
+        int topics = 0;
+        for (int place = 0; place < parts.size(); place += parts.get(place).partsOfTopic()) {
+            topics++;
+        }
+        return topics;
+    }
+
+    private boolean needsKafkasWriter() {
+        return leaders != null || !badRecords.isEmpty();
     }
 
     private short errorAt(int place) {
@@ -194,19 +224,5 @@ final class ProduceAnswer extends ProduceResponseData {
     private @Nullable String messageAt(int place) {
         Refusal refusal = refusals == null ? null : refusals[place];
         return refusal == null ? null : refusal.message();
-    }
-
-    private static int withLength(int bytes) {
-        return ByteUtils.sizeOfUnsignedVarint(bytes + 1) + bytes;
-    }
-
-    private static void writeText(Writable out, @Nullable String text) {
-        if (text == null) {
-            out.writeUnsignedVarint(0);
-        } else {
-            byte[] bytes = Utils.utf8(text);
-            out.writeUnsignedVarint(bytes.length + 1);
-            out.writeByteArray(bytes);
-        }
     }
 }

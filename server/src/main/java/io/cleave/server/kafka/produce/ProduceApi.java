@@ -19,13 +19,11 @@ import io.cleave.server.kafka.common.DestinationHints;
 import io.cleave.server.kafka.common.InternalTopics;
 import io.cleave.server.kafka.common.Refusal;
 import io.cleave.server.kafka.common.RingUpdates;
-import io.cleave.server.kafka.common.TopicIds;
+import io.cleave.server.kafka.produce.ProduceRequest.Part;
 import io.cleave.server.kafka.topic.TopicAuthorizer;
 import io.cleave.server.kafka.wire.Backlog;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.RequestMetrics;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,11 +32,8 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
-import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData.NodeEndpoint;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
@@ -57,8 +52,6 @@ public final class ProduceApi {
 
     private static final Refusal NOT_ITS_ID =
             new Refusal(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED, "the token doesn't permit this transactional id");
-
-    private static final ByteBuffer NO_RECORDS = ByteBuffer.allocate(0);
 
     /** Other tokens get an inflating thread after so many batches. Even a batch of one byte can take it for 0.1 ms. */
     private static final int BATCHES_PER_TURN = 256;
@@ -98,7 +91,10 @@ public final class ProduceApi {
         ProduceRequest asked = ProduceRequest.parse(request);
         if (request.access().isLimited()) {
             request.inTurnAfter(
-                    authorizer.decide(request, Permission.WRITE, partitionsOf(asked)),
+                    authorizer.decide(
+                            request,
+                            Permission.WRITE,
+                            asked.parts().stream().map(Part::partition).toList()),
                     decisions -> start(request, route, asked, decisions));
         } else {
             start(request, route, asked, null);
@@ -129,22 +125,11 @@ public final class ProduceApi {
         }
     }
 
-    private static List<PartitionRef> partitionsOf(ProduceRequest asked) {
-        List<PartitionRef> partitions = new ArrayList<>();
-        for (TopicProduceData topic : asked.topics()) {
-            PartitionRef first = TopicIds.firstPartition(topic);
-            topic.partitionData().forEach(partition -> partitions.add(first.sibling(partition.index())));
-        }
-        return partitions;
-    }
-
     private static boolean isCostlyToCheck(ProduceRequest asked) {
-        for (TopicProduceData topic : asked.topics()) {
-            for (PartitionProduceData partition : topic.partitionData()) {
-                ByteBuffer batch = batchOf(partition);
-                if (Batches.isCompressed(batch) || batch.limit() > Append.MAX_MIRRORED_BYTES) {
-                    return true;
-                }
+        for (int i = 0; i < asked.parts().size(); i++) {
+            ByteBuffer batch = asked.parts().get(i).batch();
+            if (Batches.isCompressed(batch) || batch.limit() > Append.MAX_MIRRORED_BYTES) {
+                return true;
             }
         }
         return false;
@@ -153,10 +138,6 @@ public final class ProduceApi {
     /** As far as that is known before its owner has seen it. */
     private boolean willBeCopied(PartitionRef partition) {
         return broker.isKnownCarrier(partition.hash()) || tables.get().hasFeedFor(partition.topic());
-    }
-
-    public static ByteBuffer batchOf(PartitionProduceData partition) {
-        return partition.records() instanceof MemoryRecords records ? records.buffer() : NO_RECORDS;
     }
 
     /** One request, from the check of its batches until the node has answered. */
@@ -171,20 +152,15 @@ public final class ProduceApi {
         private final ProduceAnswer response;
 
         /** The places in the request of the batches that go to the node. */
-        private final IntList awaited;
+        private final int[] awaited;
 
         /** Whose each of the awaited batches is. */
-        private final List<ProducerKind> kinds;
+        private final ProducerKind[] kinds;
 
         /** Null unless the token is limited. */
         private final TopicAuthorizer.@Nullable Decisions decisions;
 
         private @Nullable Refusal lastRefusal;
-        private int nextTopic;
-
-        /** Of that topic's batches, and of all the request's, so many have been checked. */
-        private int checkedOfTopic;
-
         private int checked;
 
         Production(
@@ -199,28 +175,21 @@ public final class ProduceApi {
             clientsKind = ProducerKind.of(request);
             isRelayed = asked.relayTicket() != null;
             transaction = asked.transaction();
-            response = new ProduceAnswer(asked.topics());
+            response = new ProduceAnswer(asked.parts());
             checker = new BatchChecker(response.batches(), request.tags().isForStockClient(), request.size());
-            awaited = new IntArrayList(response.batches());
-            kinds = new ArrayList<>(response.batches());
+            awaited = new int[response.batches()];
+            kinds = new ProducerKind[response.batches()];
         }
 
         /** Checks at most so many more batches. After the last it gives them all to the node, and returns true. */
         boolean advance(ProduceRequest asked, int batches) {
-            int left = batches;
-            for (; nextTopic < asked.topics().size(); nextTopic++) {
-                TopicProduceData topic = asked.topics().get(nextTopic);
-                PartitionRef first = TopicIds.firstPartition(topic);
-                while (checkedOfTopic < topic.partitionData().size()) {
-                    if (left-- == 0) {
-                        // Thousands of requests may be waiting for their next turn.
-                        checker.dropBuffers();
-                        return false;
-                    }
-                    PartitionProduceData partition = topic.partitionData().get(checkedOfTopic++);
-                    check(checked++, first.sibling(partition.index()), partition);
+            for (int left = batches; checked < asked.parts().size(); checked++) {
+                if (left-- == 0) {
+                    // Thousands of requests may be waiting for their next turn.
+                    checker.dropBuffers();
+                    return false;
                 }
-                checkedOfTopic = 0;
+                check(checked, asked.parts().get(checked));
             }
             submit(asked);
             return true;
@@ -233,7 +202,7 @@ public final class ProduceApi {
                 request.access().principal().chargeWritten(checker.grownBytes());
             }
             Relayed.Ticket ticket = asked.relayTicket();
-            if (awaited.isEmpty()) {
+            if (checker.accepted().isEmpty()) {
                 answerAsOwner(List.of());
             } else if (ticket == null) {
                 if (clientsKind.resumes() && checker.accepted().get(0).producer() == Append.NO_PRODUCER) {
@@ -265,7 +234,7 @@ public final class ProduceApi {
 
         private List<Append> adjustedToKinds(List<Append> appends) {
             for (int i = 0; i < appends.size(); i++) {
-                if (kinds.get(i).resumes() && resumptions.mayResume(appends.get(i), request.arrivedAtNanos())) {
+                if (kinds[i].resumes() && resumptions.mayResume(appends.get(i), request.arrivedAtNanos())) {
                     appends.set(i, appends.get(i).resuming());
                 }
             }
@@ -275,7 +244,7 @@ public final class ProduceApi {
         private void answerOnceCompared(List<Appended> results) {
             CompletableFuture<List<Appended>> compared = null;
             for (int i = 0; i < results.size(); i++) {
-                if (kinds.get(i) == ProducerKind.SARAMA && results.get(i).overlaps()) {
+                if (kinds[i] == ProducerKind.SARAMA && results.get(i).overlaps()) {
                     int index = i;
                     compared = (compared == null
                                     ? CompletableFuture.<List<Appended>>completedFuture(new ArrayList<>(results))
@@ -342,7 +311,8 @@ public final class ProduceApi {
             }
         }
 
-        private void check(int place, PartitionRef partition, PartitionProduceData data) {
+        private void check(int place, Part data) {
+            PartitionRef partition = data.partition();
             ProducerKind kind = request.tags().isFromGateway() ? ProducerKind.taggedOn(data) : clientsKind;
             Refusal refusal = Math.abs(acks) > 1
                     ? BAD_ACKS
@@ -357,19 +327,21 @@ public final class ProduceApi {
                         && partition.hasName()
                         && !request.tags().isFromGateway()
                         && !InternalTopics.include(partition.topic());
-                ByteBuffer batch = batchOf(data);
+                ByteBuffer batch = data.batch();
                 ProducerTransaction named = Batches.isTransactional(batch) && !isRelayed ? transactionOf(data) : null;
                 refusal = named == null || request.access().may(Permission.USE_TRANSACTIONAL_ID, named.id())
                         ? checker.check(partition, createsTopic, named, kind, batch)
                         : NOT_ITS_ID;
             }
             if (refusal == null) {
-                awaited.add(place);
-                if (Batches.isCompressed(batchOf(data)) && willBeCopied(partition)) {
+                int accepted = checker.accepted().size() - 1;
+                awaited[accepted] = place;
+                kinds[accepted] = kind;
+                if (Batches.isCompressed(data.batch()) && willBeCopied(partition)) {
                     // By the time of its answer, the connection could have begun hundreds more.
-                    request.access().principal().chargeWritten(checker.takeSavedBytes(awaited.size() - 1));
+                    request.access().principal().chargeWritten(checker.takeSavedBytes(accepted));
                 }
-                kinds.add(kind);
+
             } else {
                 refuse(place, refusal);
             }
@@ -381,7 +353,7 @@ public final class ProduceApi {
                     || (isRelayed && tables.get().notesCarrier(partition.topic()));
         }
 
-        private @Nullable ProducerTransaction transactionOf(PartitionProduceData data) {
+        private @Nullable ProducerTransaction transactionOf(Part data) {
             return request.tags().isFromGateway() ? TransactionTags.on(data) : transaction;
         }
 
@@ -391,11 +363,11 @@ public final class ProduceApi {
                 if (result.addedByCopies() > 0) {
                     request.access().principal().chargeWritten(result.addedByCopies() + checker.takeSavedBytes(i));
                 }
-                int place = awaited.getInt(i);
-                Refusal refusal = refusalOf(checker.accepted().get(i), kinds.get(i), result);
+                int place = awaited[i];
+                Refusal refusal = refusalOf(checker.accepted().get(i), kinds[i], result);
                 if (refusal == null) {
                     response.stored(place, result.offset(), result.appendTime());
-                } else if (kinds.get(i) == ProducerKind.SARAMA && result.outcome() == Outcome.OLD_DUPLICATE) {
+                } else if (kinds[i] == ProducerKind.SARAMA && result.outcome() == Outcome.OLD_DUPLICATE) {
                     // It would take the error for a success at offset 0. Counting on from here, it reaches no real
                     // offset.
                     response.stored(place, -checker.accepted().get(i).records(), RecordBatch.NO_TIMESTAMP);

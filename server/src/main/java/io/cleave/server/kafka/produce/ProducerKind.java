@@ -52,8 +52,8 @@ public enum ProducerKind {
         return this == RESUMING || this == SARAMA;
     }
 
-    static ProducerKind taggedOn(PartitionProduceData batch) {
-        for (RawTaggedField field : batch.unknownTaggedFields()) {
+    static ProducerKind taggedOn(ProduceRequest.Part batch) {
+        for (RawTaggedField field : batch.tags()) {
             if (field.tag() == Tags.PRODUCER_KIND && field.size() == 1) {
                 for (ProducerKind kind : ALL) {
                     if (kind.code == field.data()[0]) {

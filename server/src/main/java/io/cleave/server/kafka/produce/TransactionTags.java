@@ -28,8 +28,8 @@ public final class TransactionTags {
         return batch;
     }
 
-    static @Nullable ProducerTransaction on(PartitionProduceData batch) {
-        for (RawTaggedField field : batch.unknownTaggedFields()) {
+    static @Nullable ProducerTransaction on(ProduceRequest.Part batch) {
+        for (RawTaggedField field : batch.tags()) {
             if (field.tag() == Tags.TRANSACTION && field.size() > 0) {
                 return ProduceRequest.transactionOf(
                         new String(field.data(), 1, field.size() - 1, StandardCharsets.UTF_8), field.data()[0] == 1);

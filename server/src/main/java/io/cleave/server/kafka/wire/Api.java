@@ -168,7 +168,8 @@ public enum Api {
     }
 
     static Api withKey(short id) {
-        for (Api api : ALL) {
+        for (int i = 0; i < ALL.size(); i++) {
+            Api api = ALL.get(i);
             if (api.key.id == id) {
                 return api;
             }

@@ -20,6 +20,11 @@ public final class BoundedReader extends ByteBufferAccessor {
     /** Of Cleave's own tagged fields, but for those that each topic or partition may have. */
     private static final int MAX_TAGS = 64;
 
+    /** After the API's key, its version and the correlation id. */
+    private static final int CLIENT_ID_AT = 8;
+
+    private static final short FIRST_FLEXIBLE_HEADER = 2;
+
     private final int maxArrayLength;
     private int fields;
     private int tags;
@@ -35,6 +40,28 @@ public final class BoundedReader extends ByteBufferAccessor {
 
     static BoundedReader of(Api api, ByteBuffer frame) {
         return new BoundedReader(frame, api == Api.JOIN_GROUP ? MAX_PROTOCOLS : MAX_ARRAY_LENGTH);
+    }
+
+    void skipHeader(short headerVersion) {
+        skip(CLIENT_ID_AT);
+        skip(Math.max(0, readShort()));
+        for (int left = headerVersion >= FIRST_FLEXIBLE_HEADER ? readUnsignedVarint() : 0; left > 0; left--) {
+            readUnsignedVarint();
+            skip(readUnsignedVarint());
+        }
+    }
+
+    /** Of a whole frame, or empty. */
+    String readClientId() {
+        skip(CLIENT_ID_AT);
+        return readString(Math.max(0, readShort()));
+    }
+
+    private void skip(int bytes) {
+        if (bytes < 0 || bytes > buffer().remaining()) {
+            throw new MalformedException("a request ends within a field of " + bytes + " bytes");
+        }
+        buffer().position(buffer().position() + bytes);
     }
 
     /** The message classes compare an array's length with this before they allocate it. */
@@ -64,7 +91,12 @@ public final class BoundedReader extends ByteBufferAccessor {
     /** A byte that isn't UTF-8 becomes a character of three, so a name can grow too long for the answer that repeats it. */
     @Override
     public String readString(int length) {
-        String text = super.readString(length);
+        ByteBuffer frame = buffer();
+        if (length < 0 || length > frame.remaining()) {
+            throw new MalformedException("a request ends within a string of " + length + " bytes");
+        }
+        String text = new String(frame.array(), frame.arrayOffset() + frame.position(), length, StandardCharsets.UTF_8);
+        frame.position(frame.position() + length);
         if (length > Short.MAX_VALUE / 3 && text.getBytes(StandardCharsets.UTF_8).length > Short.MAX_VALUE) {
             throw new MalformedException("a request has a long string that isn't UTF-8");
         }
@@ -76,7 +108,7 @@ public final class BoundedReader extends ByteBufferAccessor {
     public @Nullable List<RawTaggedField> readUnknownTaggedField(
             @Nullable List<RawTaggedField> kept, int tag, int size) {
         if (!Tags.isCleaves(tag)) {
-            readByteBuffer(size);
+            skip(size);
             return kept;
         }
         boolean isCountedWithItsEntry =

@@ -20,7 +20,6 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -157,12 +156,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         return greeting;
     }
 
-    Executor thread() {
+    ConnectionThread thread() {
         return thread;
-    }
-
-    boolean isOnItsThread() {
-        return thread.isHere();
     }
 
     boolean isOpen() {
@@ -308,7 +303,15 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         ForgottenRequests.watch(request, slot, channel.eventLoop());
         clientKind.note(request.api().key(), request.version(), frame.getInt(4), slot.admittedAtNanos);
         RequestAccess access = request.access();
-        request.guarded(access.isOpen() ? () -> handler.handle(request) : () -> access.refuse(request));
+        try {
+            if (access.isOpen()) {
+                handler.handle(request);
+            } else {
+                access.refuse(request);
+            }
+        } catch (RuntimeException e) {
+            request.fail(e);
+        }
         PortThread best =
                 threadChoice.after(request.api(), slot.requestBytes(), thread.current(), request.arrivedAtNanos());
         if (!best.equals(thread.current()) && mayMove() && thread.moveTo(best, this::mayMove, inbox::release)) {
@@ -318,7 +321,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
     /** The socket's wish for room, and a throttle's timer, would stay behind. */
     private boolean mayMove() {
-        return outbox.isEmpty() && !inbox.isThrottled();
+        return outbox.isAtRest() && !inbox.isThrottled();
     }
 
     private void dropIfStalled() {

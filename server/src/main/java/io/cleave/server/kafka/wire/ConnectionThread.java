@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.StampedLock;
+import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -14,14 +14,18 @@ import java.util.function.BooleanSupplier;
  * another. So its state has one thread at any moment, and needs no locks.
  */
 final class ConnectionThread implements Executor {
+    private static final int MOVING = Integer.MIN_VALUE;
+    private static final AtomicIntegerFieldUpdater<ConnectionThread> POSTERS =
+            AtomicIntegerFieldUpdater.newUpdater(ConnectionThread.class, "posters");
+
     private final Channel channel;
     private final Runnable everySecond;
 
-    /** A move has the write lock, and begins on one thread and ends on another. Nobody waits for it. */
-    private final StampedLock moving = new StampedLock();
-
     /** What was posted during the move. */
     private final List<Runnable> parked = new ArrayList<>(0);
+
+    /** How many threads are in the middle of posting, or {@link #MOVING}. A lock would be one more cache miss for the node's thread. */
+    private volatile int posters;
 
     private volatile PortThread current;
     private volatile boolean hasLeft;
@@ -46,11 +50,9 @@ final class ConnectionThread implements Executor {
     /** From any thread. */
     @Override
     public void execute(Runnable task) {
-        long stamp = moving.tryReadLock();
-        if (stamp == 0) {
+        while (!beginPosting()) {
             synchronized (parked) {
-                stamp = moving.tryReadLock();
-                if (stamp == 0) {
+                if (posters == MOVING) {
                     parked.add(task);
                     return;
                 }
@@ -59,8 +61,13 @@ final class ConnectionThread implements Executor {
         try {
             current.loop.execute(task);
         } finally {
-            moving.unlockRead(stamp);
+            POSTERS.decrementAndGet(this);
         }
+    }
+
+    private boolean beginPosting() {
+        int others = posters;
+        return others != MOVING && POSTERS.compareAndSet(this, others, others + 1);
     }
 
     /** From any thread. */
@@ -84,13 +91,12 @@ final class ConnectionThread implements Executor {
      * @param ended is the first task to run afterwards, wherever the connection then is
      */
     boolean moveTo(PortThread next, BooleanSupplier mayLeave, Runnable ended) {
-        long stamp = moving.tryWriteLock();
-        if (stamp == 0) {
+        if (!POSTERS.compareAndSet(this, 0, MOVING)) {
             return false;
         }
         current.loop.execute(() -> {
             if (!channel.isOpen() || !mayLeave.getAsBoolean()) {
-                endMove(stamp, ended);
+                endMove(ended);
                 return;
             }
             check.cancel();
@@ -102,20 +108,20 @@ final class ConnectionThread implements Executor {
                         if (channel.isOpen()) {
                             check = next.everySecond(everySecond);
                         }
-                        endMove(stamp, ended);
+                        endMove(ended);
                     }));
         });
         return true;
     }
 
-    private void endMove(long stamp, Runnable ended) {
+    private void endMove(Runnable ended) {
         synchronized (parked) {
             try {
                 current.loop.execute(ended);
                 parked.forEach(current.loop::execute);
             } finally {
                 parked.clear();
-                moving.unlockWrite(stamp);
+                posters = 0;
             }
         }
     }

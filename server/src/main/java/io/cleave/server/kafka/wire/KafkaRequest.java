@@ -6,14 +6,12 @@ import io.cleave.server.kafka.clients.Client;
 import io.cleave.server.kafka.clients.OldCommits;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +24,10 @@ public final class KafkaRequest {
     public record Origin(String host, String clientId) {}
 
     final Connection connection;
+
+    /** Spares whoever answers a look at the connection, whose memory is in another core's cache. */
+    private final ConnectionThread ioThread;
+
     private final OpenRequests.Slot slot;
     private final long arrivedAtNanos;
     private final Api api;
@@ -45,6 +47,7 @@ public final class KafkaRequest {
             long arrivedAtNanos,
             boolean followsGreeting) {
         this.connection = connection;
+        ioThread = connection.thread();
         this.slot = slot;
         this.frame = frame;
         this.arrivedAtNanos = arrivedAtNanos;
@@ -125,15 +128,13 @@ public final class KafkaRequest {
             throw new MalformedException("version " + version + " of " + api.key().name + " isn't supported");
         }
         BoundedReader reader = BoundedReader.of(api, frame.duplicate());
-        new RequestHeaderData().read(reader, api.key().requestHeaderVersion(version));
+        reader.skipHeader(api.key().requestHeaderVersion(version));
         return isOldCommit ? BoundedReader.of(api, OldCommits.translate(reader)) : reader;
     }
 
     /** What the client calls itself, or empty. */
     public String clientId() {
-        RequestHeaderData header = new RequestHeaderData(
-                new BoundedReader(frame.duplicate()), api.key().requestHeaderVersion(version));
-        return Objects.requireNonNullElse(header.clientId(), "");
+        return new BoundedReader(frame.duplicate()).readClientId();
     }
 
     /** Whether its connection has closed, so that work for it is wasted. */
@@ -202,12 +203,12 @@ public final class KafkaRequest {
     }
 
     public void onIoThread(Runnable work) {
-        on(connection.thread(), work);
+        on(ioThread, work);
     }
 
     /** During this call, if that is made there. */
     public void onIoThreadAtOnce(Runnable work) {
-        if (connection.isOnItsThread()) {
+        if (ioThread.isHere()) {
             work.run();
         } else {
             onIoThread(work);

@@ -195,6 +195,21 @@ final class OpenRequests {
      */
     @Nullable
     Slot takeAnswered(boolean mayPassMetadata) {
+        Slot oldest = started.peek();
+        if (oldest == null || (oldest.response == null && !(mayPassMetadata && oldest.metadata))) {
+            return null;
+        }
+        return oldest.response != null ? ended(started.remove()) : takeBehindMetadata();
+    }
+
+    private Slot ended(Slot slot) {
+        hasSentMetadata |= slot.metadata;
+        bytes -= slot.cost;
+        queries -= slot.query ? 1 : 0;
+        return slot;
+    }
+
+    private @Nullable Slot takeBehindMetadata() {
         boolean awaitsFirstMetadata = false;
         for (Iterator<Slot> slots = started.iterator(); slots.hasNext(); ) {
             Slot slot = slots.next();
@@ -205,12 +220,9 @@ final class OpenRequests {
             }
             if (slot.response != null) {
                 slots.remove();
-                hasSentMetadata |= slot.metadata;
-                bytes -= slot.cost;
-                queries -= slot.query ? 1 : 0;
-                return slot;
+                return ended(slot);
             }
-            if (!mayPassMetadata || !slot.metadata) {
+            if (!slot.metadata) {
                 break;
             }
             awaitsFirstMetadata = !hasSentMetadata;

@@ -5,11 +5,14 @@ import io.cleave.server.kafka.memory.LargeResponses;
 import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.wire.OpenRequests.Slot;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
+import java.nio.channels.SocketChannel;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Sends a connection's responses in the order of their requests, and counts their memory until they have left. */
 final class Outbox {
@@ -23,6 +26,7 @@ final class Outbox {
 
     private final Connection connection;
     private final Channel channel;
+    private final @Nullable SocketChannel plainSocket;
     private final OpenRequests open;
     private final LargeResponses.Account toQueries;
     private final LargeResponses.Account toAppends;
@@ -33,6 +37,13 @@ final class Outbox {
     private final Progress progress = new Progress();
     private long unsentBytes;
     private long takenBytes;
+
+    /** Small responses mostly leave in the turn in which they come, so the budget hears only of those that don't. */
+    private long unchargedBytes;
+
+    /** Nothing may take the {@link SocketShortcut} past these. */
+    private int writesInPipeline;
+
     private boolean hasLookedAtSocket;
     private boolean flushDue;
     private boolean closed;
@@ -40,6 +51,7 @@ final class Outbox {
     Outbox(Connection connection, Channel channel, OpenRequests open) {
         this.connection = connection;
         this.channel = channel;
+        plainSocket = SocketShortcut.socketOf(channel);
         this.open = open;
         toQueries = connection.budgets.toQueries()
         .new Account(connection.principal().name());
@@ -50,6 +62,7 @@ final class Outbox {
 
     void close() {
         closed = true;
+        chargeSmallResponses();
         open.discard(bytes -> budgetFor(bytes).giveBack(bytes));
         toQueries.close();
         toAppends.close();
@@ -57,6 +70,11 @@ final class Outbox {
 
     boolean isEmpty() {
         return unsentBytes == 0;
+    }
+
+    /** Whether it has no work under way on its thread. */
+    boolean isAtRest() {
+        return isEmpty() && writesInPipeline == 0 && !flushDue;
     }
 
     /** When part of a response last left, or the first of those that are unsent came. */
@@ -148,29 +166,100 @@ final class Outbox {
             beginNextResponse(connection.nanos());
         }
         unsentBytes += response.readableBytes();
-        budgetFor(response.readableBytes()).charge(response.readableBytes());
+        if (response.readableBytes() > LargeResponses.SMALL_BYTES) {
+            budgetFor(response.readableBytes()).charge(response.readableBytes());
+        } else {
+            unchargedBytes += response.readableBytes();
+        }
         if (!flushDue) {
-            // Behind the answers that are already queued, so that they share one system call.
-            flushDue = connection.post(this::flush);
+            flushDue = true;
+            connection.thread().current().flushSoon(this);
         }
     }
 
-    private void flush() {
+    /** It comes after the answers that were already queued, so that they share one system call. */
+    void flush() {
         flushDue = false;
         boolean passing = connection.clientKind().client().takesAnswersOutOfOrder();
-        for (Slot next = open.takeAnswered(passing); next != null; next = open.takeAnswered(passing)) {
-            int bytes = Objects.requireNonNull(next.response).readableBytes();
-            connection.greeting().answering(connection.inbox().isEmpty());
-            if (bytes > 0 || next.last) {
-                Slot slot = next;
-                ChannelFuture written = channel.write(next.response).addListener(done -> sent(slot, bytes));
-                if (next.last) {
-                    written.addListener(ChannelFutureListener.CLOSE);
-                }
-            }
+        SocketShortcut shortcut = connection.thread().current().shortcut;
+        SocketChannel socket = writesInPipeline == 0 ? plainSocket : null;
+        int gathered = 0;
+        Slot next = takeAnswered(passing);
+        for (; socket != null && next != null && gather(next, shortcut); next = takeAnswered(passing)) {
+            ByteBuf response = Objects.requireNonNull(next.response);
+            gathered += response.readableBytes();
+            response.release();
         }
-        channel.flush();
+        if (socket != null && gathered > 0) {
+            wrote(gathered, shortcut.writeTo(socket));
+        }
+        chargeSmallResponses();
+        for (; next != null; next = takeAnswered(passing)) {
+            writeToPipeline(next);
+        }
+        if (writesInPipeline > 0) {
+            channel.flush();
+        }
         connection.inbox().startRequests();
+    }
+
+    private @Nullable Slot takeAnswered(boolean passing) {
+        Slot next = open.takeAnswered(passing);
+        if (next != null) {
+            connection.greeting().answering(connection.inbox().isEmpty());
+        }
+        return next;
+    }
+
+    private static boolean gather(Slot slot, SocketShortcut shortcut) {
+        ByteBuf response = Objects.requireNonNull(slot.response);
+        return !slot.last
+                && slot.largeBytes == 0
+                && response.readableBytes() <= LargeResponses.SMALL_BYTES
+                && shortcut.add(response);
+    }
+
+    private void wrote(int gathered, byte @Nullable [] rest) {
+        int taken = gathered - (rest == null ? 0 : rest.length);
+        unsentBytes -= taken;
+        unchargedBytes -= taken;
+        if (rest == null) {
+            beginNextResponse(connection.nanos());
+        } else {
+            writesInPipeline++;
+            channel.write(Unpooled.wrappedBuffer(rest))
+                    .addListener(done -> sent(rest.length, connection.budgets.responses()));
+        }
+    }
+
+    /** It gives some back if responses that had waited have now taken the shortcut. */
+    private void chargeSmallResponses() {
+        long bytes = unchargedBytes;
+        unchargedBytes = 0;
+        if (bytes > 0) {
+            connection.budgets.responses().charge(bytes);
+        } else if (bytes < 0) {
+            connection.budgets.responses().giveBack(-bytes);
+        }
+    }
+
+    private void writeToPipeline(Slot slot) {
+        ByteBuf response = Objects.requireNonNull(slot.response);
+        int bytes = response.readableBytes();
+        if (bytes == 0 && !slot.last) {
+            return;
+        }
+        writesInPipeline++;
+        ChannelFuture written = channel.write(response).addListener(done -> {
+            if (slot.largeBytes > 0) {
+                account(slot).giveBack(slot.largeBytes);
+            }
+            sent(bytes, budgetFor(bytes));
+        });
+        if (slot.last) {
+
+            written.addListener(ChannelFutureListener.CLOSE);
+        }
     }
 
     private void notePace(int bytes, long nanos) {
@@ -182,16 +271,14 @@ final class Outbox {
         }
     }
 
-    private void sent(Slot slot, int bytes) {
+    private void sent(int bytes, MemoryPool budget) {
+        writesInPipeline--;
         boolean mayHaveBeenFull = unsentBytes >= MAX_UNSENT_BYTES_WHEN_SHORT;
-        if (slot.largeBytes > 0) {
-            account(slot).giveBack(slot.largeBytes);
-        }
         unsentBytes -= bytes;
         long now = connection.nanos();
         notePace(bytes, now - progress.beganAtNanos());
         beginNextResponse(now);
-        budgetFor(bytes).giveBack(bytes);
+        budget.giveBack(bytes);
         if (mayHaveBeenFull) {
             connection.post(connection.inbox()::startRequests);
         }

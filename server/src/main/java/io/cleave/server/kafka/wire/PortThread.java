@@ -2,8 +2,11 @@ package io.cleave.server.kafka.wire;
 
 import io.cleave.core.Bugs;
 import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -27,12 +30,47 @@ public final class PortThread {
     }
 
     final EventLoop loop;
+    final SocketShortcut shortcut = new SocketShortcut();
+    private final Queue<Outbox> unflushed = new ArrayDeque<>();
+    private final Runnable flushAll = this::flushAll;
+    private boolean flushDue;
 
     /** Those of the timer that was started last. */
     private List<Check> newestChecks = List.of();
 
     public PortThread(EventLoop loop) {
         this.loop = loop;
+    }
+
+    /** Behind the tasks that are already queued. */
+    void flushSoon(Outbox outbox) {
+        unflushed.add(outbox);
+        askForFlush();
+    }
+
+    private void askForFlush() {
+        if (!flushDue) {
+            try {
+                flushDue = true;
+                loop.execute(flushAll);
+            } catch (RejectedExecutionException stopping) {
+                unflushed.clear();
+            }
+        }
+    }
+
+    private void flushAll() {
+        flushDue = false;
+        try {
+            // A flush may begin further requests, whose answers wait for the next one.
+            for (int left = unflushed.size(); left > 0 && !unflushed.isEmpty(); left--) {
+                unflushed.remove().flush();
+            }
+        } finally {
+            if (!unflushed.isEmpty()) {
+                askForFlush();
+            }
+        }
     }
 
     /** It runs first within a second. */

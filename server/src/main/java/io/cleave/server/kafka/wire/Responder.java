@@ -73,6 +73,10 @@ record Responder(Connection connection, Slot slot, Api api, short version, int c
             connection.outbox().account(slot).giveBack(slot.partBytes);
             slot.partBytes = 0;
         }
+        ByteBuf flat = Responses.encodeFlat(correlationId, api.key(), response, layout);
+        if (flat != null) {
+            return flat;
+        }
         try {
             return Responses.encode(
                     (totalBytes, newBytes) -> connection.outbox().allocate(slot, totalBytes, newBytes),

@@ -2,13 +2,17 @@ package io.cleave.server.kafka.wire;
 
 import io.cleave.common.Tags;
 import io.cleave.core.bytes.MalformedException;
+import io.cleave.server.kafka.memory.LargeResponses;
 import io.cleave.server.kafka.memory.Limits;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.function.IntFunction;
 import org.apache.kafka.common.message.ResponseHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a response into the bytes that are sent. */
 public final class Responses {
@@ -21,6 +25,23 @@ public final class Responses {
 
     public static ByteBuf encode(IntFunction<ByteBuf> allocate, int correlationId, ApiMessage response, short layout) {
         return encode((totalBytes, newBytes) -> allocate.apply(newBytes), correlationId, response, layout);
+    }
+
+    /** Null unless it is small and can write itself. */
+    static @Nullable ByteBuf encodeFlat(int correlationId, ApiKeys key, ApiMessage response, short layout) {
+        if (!(response instanceof FlatAnswer flat)) {
+            return null;
+        }
+        Tags.putInOrder(response);
+        int body = flat.flatBytes(layout);
+        boolean hasTags = key.responseHeaderVersion(layout) > 0;
+        int size = Integer.BYTES + (hasTags ? 1 : 0) + body;
+        if (body == FlatAnswer.NEEDS_KAFKAS_WRITER || Integer.BYTES + size > LargeResponses.SMALL_BYTES) {
+            return null;
+        }
+        ByteBuffer out = ByteBuffer.allocate(Integer.BYTES + size).putInt(size).putInt(correlationId);
+        flat.writeFlat(hasTags ? out.put((byte) 0) : out, layout);
+        return Unpooled.wrappedBuffer(out.array());
     }
 
     static ByteBuf encode(Room room, int correlationId, ApiMessage response, short layout) {

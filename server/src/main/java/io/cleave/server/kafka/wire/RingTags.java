@@ -18,7 +18,8 @@ public final class RingTags {
     RingTags() {}
 
     public void note(List<RawTaggedField> fields) {
-        for (RawTaggedField field : fields) {
+        for (int i = 0; i < fields.size(); i++) {
+            RawTaggedField field = fields.get(i);
             forStockProducers |= field.tag() == Tags.FOR_STOCK_PRODUCERS;
             mustNotWaitForCarriers |=
                     field.tag() == Tags.NO_CARRIERS || (field.tag() == Tags.FOR_STOCK_PRODUCERS && field.size() > 0);

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
@@ -27,7 +28,7 @@ class ProduceAnswerTest {
         for (short version : ApiKeys.PRODUCE.allVersions()) {
             for (int round = 0; round < 100; round++) {
                 List<TopicProduceData> topics = someTopics();
-                ProduceAnswer answer = new ProduceAnswer(topics);
+                ProduceAnswer answer = new ProduceAnswer(partsOf(topics, version));
                 ProduceResponseData expected = answerBoth(topics, answer, version >= 10 && round % 4 == 0);
                 for (ProduceResponseData response : List.of(answer, expected)) {
                     response.setThrottleTimeMs(round);
@@ -46,12 +47,19 @@ class ProduceAnswerTest {
         }
     }
 
+    private static List<ProduceRequest.Part> partsOf(List<TopicProduceData> topics, short version) {
+        ProduceRequestData request = new ProduceRequestData();
+        topics.forEach(topic -> request.topicData().add(topic.duplicate()));
+        return ProduceRequest.read(MessageUtil.toByteBufferAccessor(request, version), version)
+                .parts();
+    }
+
     private List<TopicProduceData> someTopics() {
         List<TopicProduceData> topics = new ArrayList<>();
         for (int left = someCount(); left > 0; left--) {
             TopicProduceData topic =
                     new TopicProduceData().setName(someText()).setTopicId(new Uuid(random.nextLong(), left));
-            for (int index = someCount(); index > 0; index--) {
+            for (int index = Math.max(1, someCount()); index > 0; index--) {
                 topic.partitionData().add(new PartitionProduceData().setIndex(index));
             }
             topics.add(topic);

@@ -8,6 +8,7 @@ import io.cleave.core.ring.TopicId;
 import io.cleave.core.topic.TopicInfo;
 import io.cleave.server.kafka.common.TopicIds;
 import java.io.IOException;
+import java.util.Objects;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.junit.jupiter.api.Test;
 
@@ -19,7 +20,9 @@ class TopicIdExamplesTest {
         TopicProduceData passedOn = new TopicProduceData();
         passedOn.unknownTaggedFields().add(TopicIds.tagOf(id));
 
-        assertThat(TopicIds.firstPartition(passedOn).topicId()).isEqualTo(id);
+        assertThat(Objects.requireNonNull(TopicIds.firstPartitionIn(passedOn.unknownTaggedFields()))
+                        .topicId())
+                .isEqualTo(id);
         assertThat(TopicIds.identified(TopicIds.toUuid(id), 3).hash())
                 .isEqualTo(PartitionRef.named("orders", 3).hash());
         Examples examples = new Examples("topic-ids.txt");
