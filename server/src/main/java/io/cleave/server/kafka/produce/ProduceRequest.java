@@ -80,10 +80,10 @@ public record ProduceRequest(
         Uuid id = version >= FIRST_VERSION_WITH_IDS ? readId(in) : Uuid.ZERO_UUID;
         int count = readCount(in, version, "partitions");
         if (count == 0) {
-readTags(in, version);
-return;
-}
-PartitionRef first = TopicIds.partition(name, id, 0);
+            readTags(in, version);
+            return;
+        }
+        PartitionRef first = TopicIds.partition(name, id, 0);
         for (int i = 0; i < count; i++) {
             PartitionRef partition = first.sibling(in.readInt());
             int bytes = version >= FIRST_FLEXIBLE_VERSION ? in.readUnsignedVarint() - 1 : in.readInt();
