@@ -147,10 +147,10 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         return !knownCarriers.isEmpty() && knownCarriers.contains(hash);
     }
 
-    /** Until when the log's next write is put off, so that an append which comes earlier would only join it. */
-    public long gathersUntilNanos() {
+    /** For what its thread asks between two turns. Null while it has no incarnation. */
+    public @Nullable RequestHandler handler() {
         Owner current = owner();
-        return current == null ? Long.MIN_VALUE : current.state.log.gathersUntilNanos();
+        return current == null ? null : current.handler;
     }
 
     public Crowding crowding() {
@@ -292,13 +292,6 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
     @Override
     public void append(long ringVersion, List<Append> appends, Consumer<List<Appended>> answer) {
         append(ringVersion, environment.clock().nanos(), appends, answer);
-    }
-
-    /** For appends that are about to come in requests of their own. It changes nothing but the CPU's cache. */
-    public void prefetch(List<Append> appends) {
-        if (owner != null) {
-            owner.state.topics.prefetch(appends);
-        }
     }
 
     /** @param arrivedAtNanos when the request reached this process, from which its latency is measured */

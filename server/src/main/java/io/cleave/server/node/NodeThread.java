@@ -1,4 +1,5 @@
 package io.cleave.server.node;
+import io.cleave.core.node.serve.RequestHandler;
 
 import io.cleave.core.group.ClientsChange;
 import io.cleave.core.group.GroupBroker;
@@ -87,7 +88,8 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
     private final Alarm alarm = new Alarm(Timers.on(loop), this::wake);
     private volatile Runnable turn = () -> {};
     private volatile long wakeAtNanos;
-    private volatile boolean gathering;
+    private volatile long provedOwnerAtNanos = Long.MIN_VALUE;
+private volatile boolean gathering;
     private volatile Relayed.Advice advice = Relayed.Advice.DIRECT;
     private volatile LongPredicate knownCarriers = hash -> false;
     private volatile boolean closed;
@@ -160,11 +162,13 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
         long dueAt = node.tick();
         long now = System.nanoTime();
         dueAt = Math.min(dueAt, bulk.update(node.crowding(), now));
-        long gathersUntil = Math.min(node.gathersUntilNanos(), now + lingerNanos);
+        RequestHandler handler = node.handler();
+long gathersUntil = handler == null ? now : Math.min(handler.gathersUntilNanos(), now + lingerNanos);
         gathering = gathersUntil > now;
         clock.willWriteAt(Math.max(gathersUntil, now));
         wakeAtNanos = gathering ? Math.min(dueAt, gathersUntil) : dueAt;
         advice = node.advice();
+provedOwnerAtNanos = handler == null ? Long.MIN_VALUE : handler.provedOwnerAtNanos();
         afterTick.run();
         bytesWhileAsleep.set(0);
         // Before looking at the queues, so that a task posted in between finds somebody to wake.
@@ -233,8 +237,9 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
                 break;
             }
         }
-        if (nextAppends.size() > 1) {
-            node.prefetch(nextAppends);
+        RequestHandler handler = nextAppends.size() > 1 ? node.handler() : null;
+if (handler != null) {
+handler.prefetch(nextAppends);
         }
         nextAppends.clear();
         return tasks;
@@ -275,7 +280,12 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
     }
 
     @Override
-    public void readState(
+public long provedOwnerAtNanos() {
+return provedOwnerAtNanos;
+}
+
+@Override
+public void readState(
             long ringVersion,
             long askedAtNanos,
             List<PartitionRef> partitions,

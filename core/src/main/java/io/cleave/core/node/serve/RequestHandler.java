@@ -198,6 +198,21 @@ public final class RequestHandler {
         return state.log.isBehind() || isStalled();
     }
 
+    /** Until when the log's next write is put off, so that an append which comes earlier would only join it. */
+    public long gathersUntilNanos() {
+        return state.log.gathersUntilNanos();
+    }
+
+    /** When the newest durable write began, at which moment the log was unfenced. */
+    public long provedOwnerAtNanos() {
+        return state.log.hasTakenAWrite() ? state.log.lastDurableNanos() - state.log.lastWriteNanos() : Long.MIN_VALUE;
+    }
+
+    /** For appends that are about to come in requests of their own. It changes nothing but the CPU's cache. */
+    public void prefetch(List<Append> appends) {
+        state.topics.prefetch(appends);
+    }
+
     public Crowding crowding() {
         return waiting.crowding(nowNanos);
     }

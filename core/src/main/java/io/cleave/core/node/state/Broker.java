@@ -45,6 +45,14 @@ public interface Broker {
         return false;
     }
 
+    /**
+     * The latest moment, by the node's monotonic clock, at which its log is known to have been unfenced, because a write begun then is
+     * durable. It may be far behind.
+     */
+    default long provedOwnerAtNanos() {
+        return Long.MIN_VALUE;
+    }
+
     /** Counts an answer to a fetch towards its topics' load. */
     default void delivered(List<Delivery> deliveries) {}
 

@@ -31,7 +31,10 @@ final class Poll {
     /** The more topics share a pass over the log, the fewer passes their reader needs to catch up. */
     private static final int TOPICS_WHEN_BEHIND = 8192;
 
-    private final FetchApi api;
+    /** A log that has since stalled is then found out by this poll, and not only by the next. */
+private static final long RECENT_PROOF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+private final FetchApi api;
     private final KafkaRequest request;
     private final Session session;
     private final PollReport report;
@@ -90,7 +93,8 @@ final class Poll {
         maxBytes = Math.min(askedBytes, api.limits().fetchBytes());
         hopedBytes = Math.min(askedBytes, appetite.bytesFor(request.arrivedAtNanos()));
         minBytes = Math.max(1, Math.min(asked.minBytes(), maxBytes));
-        waitNanos = TimeUnit.MILLISECONDS.toNanos(FetchMessages.waitMillis(asked));
+        long askedNanos = TimeUnit.MILLISECONDS.toNanos(FetchMessages.waitMillis(asked));
+waitNanos = mode == FetchMode.LIVE ? api.watches().alignedWait(request.arrivedAtNanos(), askedNanos) : askedNanos;
         worthAnswering = report.holdsRefusals();
     }
 
@@ -112,7 +116,7 @@ final class Poll {
             attend(due);
         } else if (!worthAnswering && !outOfTime && nanosLeft > 0) {
             measureOrSleep(nanosLeft);
-        } else if (!worthAnswering && !looked && session.size() > 0 && (nanosLeft <= 0 || mode != FetchMode.LIVE)) {
+        } else if (!worthAnswering && !looked && session.size() > 0 && (nanosLeft <= 0 || mode != FetchMode.LIVE) && !isProvedByAWrite()) {
             // Silence tells a reader that nothing has changed, which a deposed owner mustn't go on saying.
             // A live reader that cut the wait short has topics to add, and learns nothing from this answer.
             look(session.anyTopic());
@@ -121,7 +125,15 @@ final class Poll {
         }
     }
 
-    /** Whether it may answer without looking at the other topics that are due. */
+    /** A log that is being written gives the proof that a look would, and the node's thread can sleep on. */
+private boolean isProvedByAWrite() {
+long provedAt = api.broker().provedOwnerAtNanos();
+return (mode == FetchMode.LIVE || mode == FetchMode.STOCK)
+&& provedAt > request.arrivedAtNanos()
+&& System.nanoTime() - provedAt < RECENT_PROOF_NANOS;
+}
+
+/** Whether it may answer without looking at the other topics that are due. */
     private boolean coversEnough() {
         return switch (mode) {
             case LIVE -> !isFarBehind();

@@ -1,4 +1,5 @@
 package io.cleave.server.kafka.fetch;
+import java.util.concurrent.TimeUnit;
 
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.ring.HashRange;
@@ -12,7 +13,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Finds the readers of a topic that changed, from the node's thread. */
 public final class Watches implements Broker.Watcher {
-    private final CursorsByHash looking = new CursorsByHash();
+    private static final long BEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+/** For each so many sessions the beats come more often, so that no delivery waits behind a crowd of empty answers. */
+private static final int SESSIONS_PER_BEAT = 64;
+
+private final CursorsByHash looking = new CursorsByHash();
     private final CursorsByHash live = new CursorsByHash();
 
     private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
@@ -55,7 +61,16 @@ public final class Watches implements Broker.Watcher {
         live.finishDismissals();
     }
 
-    int cursors() {
+    /**
+* Shortens a live reader's wait so that it ends on a beat. Most polls of a quiet node end with nothing to tell, and those that
+* end together wake each thread once.
+*/
+long alignedWait(long fromNanos, long waitNanos) {
+long beat = BEAT_NANOS / (1 + sessions.size() / SESSIONS_PER_BEAT);
+return waitNanos < 4 * beat ? waitNanos : waitNanos - Math.floorMod(fromNanos + waitNanos, beat);
+}
+
+int cursors() {
         return cursors.get();
     }
 

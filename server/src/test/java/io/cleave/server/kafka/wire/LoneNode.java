@@ -1,4 +1,6 @@
 package io.cleave.server.kafka.wire;
+import io.cleave.core.node.serve.RequestHandler;
+import com.google.common.reflect.Reflection;
 
 import io.cleave.core.Clock;
 import io.cleave.core.log.LogReader;
@@ -107,7 +109,13 @@ final class LoneNode implements ConnectionHandler, Clock {
     /** Which of its questions to itself get no answer. */
     Predicate<Message> isLost = message -> false;
 
-    private Table tableOfLists = TABLE;
+    /** How often fetches have asked the node about topics. */
+int looks;
+
+/** Whether fetches are told that a write has only just become durable. */
+boolean isAlwaysWriting;
+
+private Table tableOfLists = TABLE;
     private final EventExecutor thread = channel.eventLoop();
     final Senders senders = new Senders();
     private final Sender sender = senders.connected();
@@ -152,7 +160,7 @@ final class LoneNode implements ConnectionHandler, Clock {
                 INFO, () -> tableOfLists, lister, directory, budgets.responses(), Limits.SMALL, 1000, thread);
         fetcher = new Fetcher(
                 new FetchApi(
-                        node,
+asItsThreadShowsIt(),
                         new TopicAuthorizer(directory),
                         logs,
                         new LowWatermarks(logs),
@@ -331,7 +339,19 @@ final class LoneNode implements ConnectionHandler, Clock {
         }
     }
 
-    private AdminApis admin() {
+    private Broker asItsThreadShowsIt() {
+return Reflection.newProxy(Broker.class, (proxy, method, arguments) -> {
+looks += method.getName().equals("readState") ? 1 : 0;
+return method.getName().equals("provedOwnerAtNanos") ? provedOwnerAtNanos() : method.invoke(node, arguments);
+});
+}
+
+private long provedOwnerAtNanos() {
+RequestHandler handler = node.handler();
+return isAlwaysWriting ? nanos() + TimeUnit.MINUTES.toNanos(1) : handler == null ? Long.MIN_VALUE : handler.provedOwnerAtNanos() - skippedNanos;
+}
+
+private AdminApis admin() {
         return new AdminApis(INFO, "data", node, directory, logs, () -> TABLE);
     }
 
