@@ -1,15 +1,15 @@
 package io.cleave.lab.cost;
-import io.cleave.core.ring.Address;
-import java.util.ArrayList;
-import java.util.List;
-import java.net.Socket;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.client.CleaveClient;
+import io.cleave.core.ring.Address;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
+import java.net.Socket;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -29,7 +29,7 @@ class AppendCostIT {
     private static final int LONE_APPENDS = 500;
     private static final int TOPICS = 1000;
     private static final int ROUNDS = 10;
-private static final int IDLE_CONNECTIONS = 800;
+    private static final int IDLE_CONNECTIONS = 800;
     private static final byte[] VALUE = new byte[100];
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -84,31 +84,34 @@ private static final int IDLE_CONNECTIONS = 800;
     }
 
     /** Each once had a timer of its own, which woke a quiet node more often than its appends did. */
-@Test
-void idleConnectionsWakeNobody() throws Exception {
-List<Socket> idle = new ArrayList<>();
-try {
-Address node = cluster.bootstrapServers().get(0);
-for (int i = 0; i < IDLE_CONNECTIONS; i++) {
-idle.add(new Socket(node.host(), node.port()));
-Thread.sleep(1);
-}
-PathThreads before = PathThreads.of(cluster);
-long began = System.nanoTime();
-Thread.sleep(2000);
-PathThreads after = PathThreads.of(cluster);
+    @Test
+    void idleConnectionsWakeNobody() throws Exception {
+        List<Socket> idle = new ArrayList<>();
+        try {
+            Address node = cluster.bootstrapServers().get(0);
+            for (int i = 0; i < IDLE_CONNECTIONS; i++) {
+                idle.add(new Socket(node.host(), node.port()));
+                Thread.sleep(1);
+            }
+            PathThreads before = PathThreads.of(cluster);
+            long began = System.nanoTime();
+            Thread.sleep(2000);
+            PathThreads after = PathThreads.of(cluster);
 
-double seconds = (System.nanoTime() - began) / 1e9;
-System.out.printf("%.0f wake-ups a second%n", (after.sleepsAwayFromTheDisk() - before.sleepsAwayFromTheDisk()) / seconds);
-assertThat((after.sleepsAwayFromTheDisk() - before.sleepsAwayFromTheDisk()) / seconds).isLessThan(IDLE_CONNECTIONS / 3.0);
-} finally {
-for (Socket socket : idle) {
-socket.close();
-}
-}
-}
+            double seconds = (System.nanoTime() - began) / 1e9;
+            System.out.printf(
+                    "%.0f wake-ups a second%n",
+                    (after.sleepsAwayFromTheDisk() - before.sleepsAwayFromTheDisk()) / seconds);
+            assertThat((after.sleepsAwayFromTheDisk() - before.sleepsAwayFromTheDisk()) / seconds)
+                    .isLessThan(IDLE_CONNECTIONS / 3.0);
+        } finally {
+            for (Socket socket : idle) {
+                socket.close();
+            }
+        }
+    }
 
-/** @param perSecond for heartbeats and other timers, which go on however slowly a busy machine gets through the appends */
+    /** @param perSecond for heartbeats and other timers, which go on however slowly a busy machine gets through the appends */
     private void check(String what, long total, int appends, double perAppend, double perSecond) {
         double most = perAppend + perSecond * (System.nanoTime() - beganNanos) / 1e9 / appends;
         System.out.printf("%.1f %s for each append%n", (double) total / appends, what);

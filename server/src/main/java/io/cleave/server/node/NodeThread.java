@@ -1,5 +1,4 @@
 package io.cleave.server.node;
-import io.cleave.core.node.serve.RequestHandler;
 
 import io.cleave.core.group.ClientsChange;
 import io.cleave.core.group.GroupBroker;
@@ -7,6 +6,7 @@ import io.cleave.core.group.GroupList;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.load.Delivery;
 import io.cleave.core.node.Node;
+import io.cleave.core.node.serve.RequestHandler;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.ordering.Attempt;
 import io.cleave.core.protocol.Message;
@@ -89,7 +89,7 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
     private volatile Runnable turn = () -> {};
     private volatile long wakeAtNanos;
     private volatile long provedOwnerAtNanos = Long.MIN_VALUE;
-private volatile boolean gathering;
+    private volatile boolean gathering;
     private volatile Relayed.Advice advice = Relayed.Advice.DIRECT;
     private volatile LongPredicate knownCarriers = hash -> false;
     private volatile boolean closed;
@@ -163,12 +163,12 @@ private volatile boolean gathering;
         long now = System.nanoTime();
         dueAt = Math.min(dueAt, bulk.update(node.crowding(), now));
         RequestHandler handler = node.handler();
-long gathersUntil = handler == null ? now : Math.min(handler.gathersUntilNanos(), now + lingerNanos);
+        long gathersUntil = handler == null ? now : Math.min(handler.gathersUntilNanos(), now + lingerNanos);
         gathering = gathersUntil > now;
         clock.willWriteAt(Math.max(gathersUntil, now));
         wakeAtNanos = gathering ? Math.min(dueAt, gathersUntil) : dueAt;
         advice = node.advice();
-provedOwnerAtNanos = handler == null ? Long.MIN_VALUE : handler.provedOwnerAtNanos();
+        provedOwnerAtNanos = handler == null ? Long.MIN_VALUE : handler.provedOwnerAtNanos();
         afterTick.run();
         bytesWhileAsleep.set(0);
         // Before looking at the queues, so that a task posted in between finds somebody to wake.
@@ -238,8 +238,8 @@ provedOwnerAtNanos = handler == null ? Long.MIN_VALUE : handler.provedOwnerAtNan
             }
         }
         RequestHandler handler = nextAppends.size() > 1 ? node.handler() : null;
-if (handler != null) {
-handler.prefetch(nextAppends);
+        if (handler != null) {
+            handler.prefetch(nextAppends);
         }
         nextAppends.clear();
         return tasks;
@@ -280,12 +280,12 @@ handler.prefetch(nextAppends);
     }
 
     @Override
-public long provedOwnerAtNanos() {
-return provedOwnerAtNanos;
-}
+    public long provedOwnerAtNanos() {
+        return provedOwnerAtNanos;
+    }
 
-@Override
-public void readState(
+    @Override
+    public void readState(
             long ringVersion,
             long askedAtNanos,
             List<PartitionRef> partitions,

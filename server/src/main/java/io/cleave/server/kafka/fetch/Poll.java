@@ -32,9 +32,9 @@ final class Poll {
     private static final int TOPICS_WHEN_BEHIND = 8192;
 
     /** A log that has since stalled is then found out by this poll, and not only by the next. */
-private static final long RECENT_PROOF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long RECENT_PROOF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-private final FetchApi api;
+    private final FetchApi api;
     private final KafkaRequest request;
     private final Session session;
     private final PollReport report;
@@ -94,7 +94,8 @@ private final FetchApi api;
         hopedBytes = Math.min(askedBytes, appetite.bytesFor(request.arrivedAtNanos()));
         minBytes = Math.max(1, Math.min(asked.minBytes(), maxBytes));
         long askedNanos = TimeUnit.MILLISECONDS.toNanos(FetchMessages.waitMillis(asked));
-waitNanos = mode == FetchMode.LIVE ? api.watches().alignedWait(request.arrivedAtNanos(), askedNanos) : askedNanos;
+        waitNanos =
+                mode == FetchMode.LIVE ? api.watches().alignedWait(request.arrivedAtNanos(), askedNanos) : askedNanos;
         worthAnswering = report.holdsRefusals();
     }
 
@@ -116,7 +117,11 @@ waitNanos = mode == FetchMode.LIVE ? api.watches().alignedWait(request.arrivedAt
             attend(due);
         } else if (!worthAnswering && !outOfTime && nanosLeft > 0) {
             measureOrSleep(nanosLeft);
-        } else if (!worthAnswering && !looked && session.size() > 0 && (nanosLeft <= 0 || mode != FetchMode.LIVE) && !isProvedByAWrite()) {
+        } else if (!worthAnswering
+                && !looked
+                && session.size() > 0
+                && (nanosLeft <= 0 || mode != FetchMode.LIVE)
+                && !isProvedByAWrite()) {
             // Silence tells a reader that nothing has changed, which a deposed owner mustn't go on saying.
             // A live reader that cut the wait short has topics to add, and learns nothing from this answer.
             look(session.anyTopic());
@@ -126,14 +131,14 @@ waitNanos = mode == FetchMode.LIVE ? api.watches().alignedWait(request.arrivedAt
     }
 
     /** A log that is being written gives the proof that a look would, and the node's thread can sleep on. */
-private boolean isProvedByAWrite() {
-long provedAt = api.broker().provedOwnerAtNanos();
-return (mode == FetchMode.LIVE || mode == FetchMode.STOCK)
-&& provedAt > request.arrivedAtNanos()
-&& System.nanoTime() - provedAt < RECENT_PROOF_NANOS;
-}
+    private boolean isProvedByAWrite() {
+        long provedAt = api.broker().provedOwnerAtNanos();
+        return (mode == FetchMode.LIVE || mode == FetchMode.STOCK)
+                && provedAt > request.arrivedAtNanos()
+                && System.nanoTime() - provedAt < RECENT_PROOF_NANOS;
+    }
 
-/** Whether it may answer without looking at the other topics that are due. */
+    /** Whether it may answer without looking at the other topics that are due. */
     private boolean coversEnough() {
         return switch (mode) {
             case LIVE -> !isFarBehind();

@@ -1,5 +1,4 @@
 package io.cleave.server.kafka.fetch;
-import java.util.concurrent.TimeUnit;
 
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.ring.HashRange;
@@ -9,16 +8,17 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Finds the readers of a topic that changed, from the node's thread. */
 public final class Watches implements Broker.Watcher {
     private static final long BEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-/** For each so many sessions the beats come more often, so that no delivery waits behind a crowd of empty answers. */
-private static final int SESSIONS_PER_BEAT = 64;
+    /** For each so many sessions the beats come more often, so that no delivery waits behind a crowd of empty answers. */
+    private static final int SESSIONS_PER_BEAT = 64;
 
-private final CursorsByHash looking = new CursorsByHash();
+    private final CursorsByHash looking = new CursorsByHash();
     private final CursorsByHash live = new CursorsByHash();
 
     private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
@@ -62,15 +62,15 @@ private final CursorsByHash looking = new CursorsByHash();
     }
 
     /**
-* Shortens a live reader's wait so that it ends on a beat. Most polls of a quiet node end with nothing to tell, and those that
-* end together wake each thread once.
-*/
-long alignedWait(long fromNanos, long waitNanos) {
-long beat = BEAT_NANOS / (1 + sessions.size() / SESSIONS_PER_BEAT);
-return waitNanos < 4 * beat ? waitNanos : waitNanos - Math.floorMod(fromNanos + waitNanos, beat);
-}
+     * Shortens a live reader's wait so that it ends on a beat. Most polls of a quiet node end with nothing to tell, and those that
+     * end together wake each thread once.
+     */
+    long alignedWait(long fromNanos, long waitNanos) {
+        long beat = BEAT_NANOS / (1 + sessions.size() / SESSIONS_PER_BEAT);
+        return waitNanos < 4 * beat ? waitNanos : waitNanos - Math.floorMod(fromNanos + waitNanos, beat);
+    }
 
-int cursors() {
+    int cursors() {
         return cursors.get();
     }
 

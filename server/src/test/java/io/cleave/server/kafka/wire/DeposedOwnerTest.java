@@ -63,22 +63,23 @@ class DeposedOwnerTest {
     }
 
     @Test
-void theLogsOwnWritesAreProofEnoughButOnlyThoseAfterThePollBegan() {
-FetchTopic topic = new FetchTopic().setTopic("t").setPartitions(List.of(new FetchPartition()));
-int session = call(new FetchRequestData().setSessionEpoch(0).setTopics(List.of(topic)), new FetchResponseData()).sessionId();
-node.create("written-before", 1);
-node.pass(Duration.ZERO);
-node.looks = 0;
+    void theLogsOwnWritesAreProofEnoughButOnlyThoseAfterThePollBegan() {
+        FetchTopic topic = new FetchTopic().setTopic("t").setPartitions(List.of(new FetchPartition()));
+        int session = call(new FetchRequestData().setSessionEpoch(0).setTopics(List.of(topic)), new FetchResponseData())
+                .sessionId();
+        node.create("written-before", 1);
+        node.pass(Duration.ZERO);
+        node.looks = 0;
 
-assertThat(poll(session, 1).responses()).isEmpty();
-assertThat(node.looks).isEqualTo(1);
+        assertThat(poll(session, 1).responses()).isEmpty();
+        assertThat(node.looks).isEqualTo(1);
 
-node.isAlwaysWriting = true;
-assertThat(poll(session, 2).responses()).isEmpty();
-assertThat(node.looks).isEqualTo(1);
-}
+        node.isAlwaysWriting = true;
+        assertThat(poll(session, 2).responses()).isEmpty();
+        assertThat(node.looks).isEqualTo(1);
+    }
 
-private Errors append() {
+    private Errors append() {
         MemoryRecords records = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1]));
         ProduceRequestData request = new ProduceRequestData().setAcks((short) -1);
         request.topicData()

@@ -1,10 +1,10 @@
 package io.cleave.server.kafka.wire;
-import io.cleave.core.node.serve.RequestHandler;
-import com.google.common.reflect.Reflection;
 
+import com.google.common.reflect.Reflection;
 import io.cleave.core.Clock;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.node.Node;
+import io.cleave.core.node.serve.RequestHandler;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.NodeSettings;
@@ -110,12 +110,12 @@ final class LoneNode implements ConnectionHandler, Clock {
     Predicate<Message> isLost = message -> false;
 
     /** How often fetches have asked the node about topics. */
-int looks;
+    int looks;
 
-/** Whether fetches are told that a write has only just become durable. */
-boolean isAlwaysWriting;
+    /** Whether fetches are told that a write has only just become durable. */
+    boolean isAlwaysWriting;
 
-private Table tableOfLists = TABLE;
+    private Table tableOfLists = TABLE;
     private final EventExecutor thread = channel.eventLoop();
     final Senders senders = new Senders();
     private final Sender sender = senders.connected();
@@ -160,7 +160,7 @@ private Table tableOfLists = TABLE;
                 INFO, () -> tableOfLists, lister, directory, budgets.responses(), Limits.SMALL, 1000, thread);
         fetcher = new Fetcher(
                 new FetchApi(
-asItsThreadShowsIt(),
+                        asItsThreadShowsIt(),
                         new TopicAuthorizer(directory),
                         logs,
                         new LowWatermarks(logs),
@@ -340,18 +340,22 @@ asItsThreadShowsIt(),
     }
 
     private Broker asItsThreadShowsIt() {
-return Reflection.newProxy(Broker.class, (proxy, method, arguments) -> {
-looks += method.getName().equals("readState") ? 1 : 0;
-return method.getName().equals("provedOwnerAtNanos") ? provedOwnerAtNanos() : method.invoke(node, arguments);
-});
-}
+        return Reflection.newProxy(Broker.class, (proxy, method, arguments) -> {
+            looks += method.getName().equals("readState") ? 1 : 0;
+            return method.getName().equals("provedOwnerAtNanos")
+                    ? provedOwnerAtNanos()
+                    : method.invoke(node, arguments);
+        });
+    }
 
-private long provedOwnerAtNanos() {
-RequestHandler handler = node.handler();
-return isAlwaysWriting ? nanos() + TimeUnit.MINUTES.toNanos(1) : handler == null ? Long.MIN_VALUE : handler.provedOwnerAtNanos() - skippedNanos;
-}
+    private long provedOwnerAtNanos() {
+        RequestHandler handler = node.handler();
+        return isAlwaysWriting
+                ? nanos() + TimeUnit.MINUTES.toNanos(1)
+                : handler == null ? Long.MIN_VALUE : handler.provedOwnerAtNanos() - skippedNanos;
+    }
 
-private AdminApis admin() {
+    private AdminApis admin() {
         return new AdminApis(INFO, "data", node, directory, logs, () -> TABLE);
     }
 
