@@ -88,7 +88,7 @@ class AppendCostIT {
     void idleConnectionsWakeNobody() throws Exception {
         List<Socket> idle = new ArrayList<>();
         try {
-            Address node = cluster.bootstrapServers().get(0);
+            Address node = Address.parse(cluster.bootstrapServers().split(",", 2)[0]);
             for (int i = 0; i < IDLE_CONNECTIONS; i++) {
                 idle.add(new Socket(node.host(), node.port()));
                 Thread.sleep(1);
