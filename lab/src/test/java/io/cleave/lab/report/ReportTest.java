@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.cleave.core.load.Load;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Phase;
 import io.cleave.lab.check.Script;
 import io.cleave.lab.history.Entry;
 import io.cleave.lab.history.RunRecord;
@@ -73,6 +74,72 @@ class ReportTest {
         assertThat(report.figure(Figure.FALSE_EVICTIONS)).isEqualTo(1);
         assertThat(report.summary())
                 .contains("300 ms after its fault", "FALSELY; the worst wait then was 70", "never came back");
+    }
+
+    @Test
+    void listsWhatCleaveDidUnaskedAndCountsWhatItDidUnderTheWorkloadsLoad() {
+        traffic(1, true, 1, second -> 2);
+        run.unasked(40_000, 5, Phase.INTENT, 1, 0).unasked(40_500, 5, Phase.DONE, 1, 70);
+        run.unasked(50_000, 6, Phase.INTENT, 2, 0).unasked(50_100, 6, Phase.DONE, 2, 30);
+        run.intervene(60_000, "so the pace is lifted");
+        // These two answer the read-back.
+        run.unasked(101_000, 7, Phase.INTENT, 2, 0).unasked(101_100, 7, Phase.DONE, 2, 900);
+        run.unasked(102_000, 8, Phase.INTENT, 2, 0);
+        Report report = report("");
+
+        assertThat(report.figure(Figure.SPLITS_DONE)).isEqualTo(2);
+        assertThat(report.figure(Figure.SPLITS_UNASKED)).isEqualTo(1);
+        assertThat(report.figure(Figure.SPLITS_OPEN)).isZero();
+        assertThat(report.figure(Figure.MOVES)).isEqualTo(1);
+        assertClose(report, Figure.SPLIT_S, 1.5);
+        assertClose(report, Figure.SPLIT_PAUSE_MS, 70);
+        assertThat(report.summary())
+                .contains("unasked intervention: so the pace is lifted")
+                .containsPattern(
+                        "at 40\\S* s, unasked move of 10 topics from node 1 to 3, in 0.5.* 70\\S* ms: its appends queue")
+                .containsPattern("at 102\\S* s, unasked split .* INTENT");
+    }
+
+    @Test
+    void countsWhatHadReachedAReplacedDestinationAsReadTwice() {
+        Script other = new Script(folder.resolve("other"))
+                .copied(1000, Script.THREE, 0)
+                .copied(2000, Script.THREE, 6)
+                .copied(3000, Script.TWO, 6)
+                .copied(4000, Script.TWO, 9)
+                .cutover(5000)
+                .done(5010);
+
+        assertThat(Report.of(Workload.parse(HOT), other.run(), other.findings()).figure(Figure.TOPICS_READ_TWICE))
+                .isEqualTo(6);
+    }
+
+    @Test
+    void aFaultThatOnePartStruckLateFailsTheRunAndStillHasItsRecovery() {
+        traffic(1, true, 1, second -> second >= 30 && second < 42 ? 900 : 2);
+        run.events.add(
+                new Happening("restart_all", "every process", true, at(30_000), at(40_000)).withOnePartLate(9_000_000));
+        Report report = report("");
+
+        assertThat(report.exitCode()).isEqualTo(1);
+        assertThat(report.summary()).contains("one part struck only 9.0 s later");
+        assertClose(report, Figure.RECOVERY_S, 2);
+    }
+
+    @Test
+    void waitsThatAFaultCausedAreNotTakenForNormalThoughTheyBeganBeforeIt() {
+        traffic(1, true, 1, second -> second >= 18 && second < 60 ? 1000 * (60 - second) : 2);
+        run.events.add(new Happening("restart_all", "every process", true, at(20_002), at(22_000)));
+
+        assertClose(report(""), Figure.RECOVERY_S, 38);
+    }
+
+    @Test
+    void secondsWithoutAppendsAreNoRecovery() {
+        traffic(1, true, 10, number -> 2);
+        run.events.add(new Happening("kill", "node-1", true, at(30_000), at(31_000)));
+
+        assertThat(report("").figure(Figure.RECOVERY_S)).isNaN();
     }
 
     @Test

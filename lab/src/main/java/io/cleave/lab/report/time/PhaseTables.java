@@ -1,13 +1,12 @@
 package io.cleave.lab.report.time;
 
-import io.cleave.core.table.Change;
 import io.cleave.core.table.Child;
-import io.cleave.core.table.Commit;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
 import io.cleave.lab.check.Findings;
 import io.cleave.lab.check.SplitHistory;
+import io.cleave.lab.check.SplitHistory.Step;
 import io.cleave.lab.history.LabClock;
 import io.cleave.lab.history.RunRecord;
 import io.cleave.lab.history.RunRecord.Happening;
@@ -24,10 +23,8 @@ import java.util.stream.Stream;
 
 /** When half, 90% and the last had ended each phase of a split, and of the failover or restart after each fault. */
 final class PhaseTables {
-    /** The policy may make hundreds. */
+    /** Cleave may make hundreds, so the workload's own come first. */
     private static final int SPLITS_SHOWN = 4;
-
-    private record Step(Commit commit, Split split) {}
 
     private final RunRecord run;
     private final List<Findings> parts;
@@ -40,24 +37,26 @@ final class PhaseTables {
     }
 
     Stream<Grid> ofSplits() {
-        return SplitHistory.commandedIn(run).stream().limit(SPLITS_SHOWN).map(split -> ofSplit(split.id()));
+        return SplitHistory.commandedIn(run).stream()
+                .sorted(Comparator.comparing(SplitHistory::isUnasked)
+                        .thenComparing(split -> split.beganAt() < run.clockStart()))
+                .limit(SPLITS_SHOWN)
+                .map(this::ofSplit);
     }
 
-    private Grid ofSplit(long id) {
-        List<Step> steps = new ArrayList<>();
-        for (RunRecord.SeenCommit seen : run.commits()) {
-            for (Change change : seen.commit().changes()) {
-                if (change instanceof Change.PutSplit put && put.split().id() == id) {
-                    steps.add(new Step(seen.commit(), put.split()));
-                }
-            }
-        }
+    private Grid ofSplit(SplitHistory story) {
+        long id = story.id();
+        List<Step> steps = story.steps();
         Optional<Long> askedAt = run.splits().stream()
                 .filter(command -> command.id() == id)
                 .map(RunRecord.SplitCommand::askedAt)
                 .findFirst();
         long since = askedAt.orElse(Milestones.timeOf(steps.get(0).commit()));
-        Phases phases = new Phases("split", "Split " + id, askedAt.isPresent() ? "its command" : "its intent", since);
+        Phases phases = new Phases(
+                "split",
+                (askedAt.isPresent() ? "Split " : "Unasked split ") + id,
+                askedAt.isPresent() ? "its command" : "its intent",
+                since);
         phases.add("the intent is committed", first(steps, split -> true));
         List<Child> moving = steps.get(0).split().moving();
         phases.add(
