@@ -62,7 +62,7 @@ class AppendCostIT {
         PathThreads after = PathThreads.of(cluster);
 
         check("wake-ups", after.sleepsAwayFromTheDisk() - before.sleepsAwayFromTheDisk(), LONE_APPENDS, 6.5, 200);
-        check("bytes", after.allocatedBytes() - before.allocatedBytes(), LONE_APPENDS, 22_000, 500_000);
+        check("bytes", after.allocatedBytes() - before.allocatedBytes(), LONE_APPENDS, 20_000, 500_000);
     }
 
     @Test
@@ -80,7 +80,7 @@ class AppendCostIT {
         appendToAllTopics();
         PathThreads after = PathThreads.of(cluster);
 
-        check("bytes", after.allocatedBytes() - before.allocatedBytes(), ROUNDS * TOPICS, 2800, 500_000);
+        check("bytes", after.allocatedBytes() - before.allocatedBytes(), ROUNDS * TOPICS, 2000, 500_000);
     }
 
     /** Each once had a timer of its own, which woke a quiet node more often than its appends did. */
