@@ -2,12 +2,16 @@ package io.cleave.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cleave.core.knownbugs.KnownBug;
+import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.metrics.NodeLatencies;
+import io.cleave.core.metrics.StageMeter;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.table.Commit;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -19,6 +23,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A process that is known to have gone is evicted early, and one that is probably only slow is evicted late. */
 class MachineHealthTest {
     private final ScriptedCluster stage = new ScriptedCluster();
+
+    /** Nodes report how late they were run. They are stopped while they are silent, and between heartbeats that come late. */
+    MachineHealthTest() {
+        Map<ScriptedCluster.Actor, StageMeter> meters = new LinkedHashMap<>();
+        stage.nodes.forEach(node -> meters.put(node, new StageMeter(new NodeLatencies(), stage)));
+        stage.eachStep = () -> meters.forEach((node, meter) -> {
+            if (!node.silent && (node.heartbeatMs <= 200 || stage.wallMillis() % node.heartbeatMs == 0)) {
+                meter.running(stage.nanos(), stage.nanos() + 200_000_000);
+                node.timings = meter.report(List.of(), List.of());
+            }
+        });
+    }
 
     @Test
     void theProcessesOfOneMachineAreNotWaitedForOnceTheyHaveGone() {
@@ -49,14 +65,14 @@ class MachineHealthTest {
 
     @Test
     void soDoesOneThatIsAlsoHot() {
+        stage.ask(new OperatorRequest.RaiseFormatLevel(FormatLevel.newest(), "ada"));
         stage.heat.put(0L, 40_000.0);
+        stage.run(20_000);
         List.of(0, 3).forEach(node -> stage.nodes.get(node).heartbeatMs = 400);
         long hash = stage.partition(0).range().first();
-        stage.run(120_000);
+        stage.run(3000);
 
-        KnownBug.stillShows(
-                "slow-machine-keeps-its-partitions",
-                () -> assertThat(stage.table.partitionOf(hash).owner().node()).isNotIn(0, 3));
+        assertThat(stage.table.partitionOf(hash).owner().node()).isNotIn(0, 3);
     }
 
     @Test
