@@ -141,6 +141,8 @@ final class ScriptedCluster implements Clock {
     /** How far every destination says that it has copied: 1 is caught up. */
     double copied = 1;
 
+    boolean answersSurveys = true;
+
     private final Deque<Runnable> inbox = new ArrayDeque<>();
     Coordinator coordinator;
     private long nowMs;
@@ -452,7 +454,7 @@ final class ScriptedCluster implements Clock {
         } else if (message instanceof Control.RetentionPoll poll && nodes.get(to.port()).pledges) {
             var pledge = new Control.RetentionPledge(member(to.port()).incarnation(), poll.tableVersion(), 0);
             inbox.add(() -> coordinator.receive(to, pledge));
-        } else if (message instanceof Survey survey) {
+        } else if (message instanceof Survey survey && answersSurveys) {
             HashRange range = survey.range();
             double load = heatOf.applyAsDouble(table.partitionOf(range.first()));
             long step = (range.last() - range.first()) / 100;

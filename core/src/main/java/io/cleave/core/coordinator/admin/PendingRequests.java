@@ -304,6 +304,7 @@ public final class PendingRequests {
         }
         waiting.surveying = parent;
         Surveyed survey = surveys.of(parent, index)
+                .or(() -> guessedSurvey(request, parent))
                 .filter(answer -> index.table().isLive(parent.owner()))
                 .orElseThrow(() -> RefusedException.notYet(
                         "partition %d isn't being served just now; 'cleave status' says why".formatted(parent.id())));
@@ -318,6 +319,13 @@ public final class PendingRequests {
             draft.because("intent of %s, of partition %d".formatted(SplitEdits.name(split), parent.id()));
         }
         return plan;
+    }
+
+    /** A dry run is in no hurry, and should show the best plan. */
+    private Optional<Surveyed> guessedSurvey(OperatorRequest.Start request, Partition parent) {
+        return !request.dryRun() && parent.isSettled() && failureDetector.isHeard(parent.owner())
+                ? surveys.guess(parent, loads.of(parent), request instanceof OperatorRequest.Divide)
+                : Optional.empty();
     }
 
     private static void check(OperatorRequest.Start request, TableIndex index) {

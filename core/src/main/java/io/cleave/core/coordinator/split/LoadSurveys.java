@@ -3,6 +3,7 @@ package io.cleave.core.coordinator.split;
 import io.cleave.core.coordinator.state.TableIndex;
 import io.cleave.core.coordinator.state.TermClock;
 import io.cleave.core.protocol.Control;
+import io.cleave.core.protocol.Control.PartitionLoad;
 import io.cleave.core.protocol.Control.Survey;
 import io.cleave.core.protocol.Control.Surveyed;
 import io.cleave.core.protocol.Network;
@@ -21,15 +22,27 @@ import org.jspecify.annotations.Nullable;
 public final class LoadSurveys {
     private static final long ASK_AGAIN_MS = 200;
 
+    /** An owner that takes longer to answer is the kind that most needs relief, so a busy partition is then planned without it. */
+    private static final long PATIENCE_MS = 150;
+
+    private static final double BUSY_LOAD = 10_000;
+
+    /** Hashes spread many topics' load evenly, unless one has more than this share of it. */
+    private static final double MOST_IN_ONE_TOPIC = 0.15;
+
+    private static final int MANY_TOPICS = 1000;
+
     private static final class Question {
         final long id;
+        final long openedAt;
         long askedAt = -ASK_AGAIN_MS;
 
         @Nullable
         Surveyed answer;
 
-        Question(long id) {
+        Question(long id, long openedAt) {
             this.id = id;
+            this.openedAt = openedAt;
         }
     }
 
@@ -46,7 +59,8 @@ public final class LoadSurveys {
 
     /** The answer if it has come. Otherwise it asks, or asks again. */
     public Optional<Surveyed> of(Partition partition, TableIndex index) {
-        Question question = questions.computeIfAbsent(partition.range(), range -> new Question(random.nextLong()));
+        Question question =
+                questions.computeIfAbsent(partition.range(), range -> new Question(random.nextLong(), time.now()));
         Table table = index.table();
         if (question.answer == null
                 && time.since(question.askedAt) >= ASK_AGAIN_MS
@@ -57,6 +71,22 @@ public final class LoadSurveys {
                     new Survey(table.leader().fence(), question.id, partition.range()));
         }
         return Optional.ofNullable(question.answer);
+    }
+
+    /**
+     * In place of an answer that is overdue: the partition's last report, as if that were spread evenly over its hashes.
+     *
+     * @param isCut whether it matters where the load lies
+     */
+    public Optional<Surveyed> guess(Partition partition, PartitionLoad report, boolean isCut) {
+        Question question = questions.get(partition.range());
+        double load = report.load().total();
+        boolean isEven = report.topics() >= MANY_TOPICS && report.busiest().total() <= MOST_IN_ONE_TOPIC * load;
+        if (question == null || time.since(question.openedAt) < PATIENCE_MS || load < BUSY_LOAD || (isCut && !isEven)) {
+            return Optional.empty();
+        }
+        var whole = new Control.Slice(partition.range(), report.topics() - report.groups(), report.load());
+        return Optional.of(new Surveyed(question.id, List.of(whole), List.of()));
     }
 
     public void answered(Surveyed answer) {

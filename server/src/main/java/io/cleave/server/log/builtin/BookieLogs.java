@@ -434,16 +434,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
 
     private CompletableFuture<List<LedgerExtent>> extentsOf(long logId) {
         return knownDurable(logId)
-                .thenApply(durable -> chains.remembered(logId).ledgers().stream()
-                        .filter(ledger -> ledger.first() != Ledger.UNKNOWN)
-                        .map(ledger -> new LedgerExtent(
-                                logId,
-                                ledger.id(),
-                                Math.max(1, (ledger.isOpen() ? durable : ledger.end()) - ledger.first()),
-                                ledger.ageMs(),
-                                ledger.nodes(),
-                                Refills.isAwaitedBy(ledger, tables.get())))
-                        .toList());
+                .thenApply(end -> ChainExtents.of(logId, chains.remembered(logId), end, tables.get()));
     }
 
     @Override
