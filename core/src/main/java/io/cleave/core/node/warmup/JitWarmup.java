@@ -10,6 +10,7 @@ import io.cleave.core.node.Owner;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.NodeSettings;
+import io.cleave.core.passing.PassingWarmup;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Gossip;
 import io.cleave.core.protocol.Handover;
@@ -79,6 +80,7 @@ public final class JitWarmup implements Clock, Broker.Watcher {
     }
 
     /** Returns whether every topic ended up with the heir, holding exactly what was acknowledged. */
+<<<<<<< HEAD
     public static boolean play() {
         return new JitWarmup(false).playsThrough() && new JitWarmup(true).playsThrough() && RelayWarmup.run();
     }
@@ -86,6 +88,12 @@ public final class JitWarmup implements Clock, Broker.Watcher {
     private boolean playsThrough() {
         splitThenFailOver();
         return endsAgree();
+=======
+    public static boolean play(boolean continuesLogs) {
+        JitWarmup warmup = new JitWarmup(continuesLogs);
+        warmup.splitThenFailOver();
+        return warmup.endsAgree() && RelayWarmup.run() && PassingWarmup.run();
+>>>>>>> next
     }
 
     private void splitThenFailOver() {
