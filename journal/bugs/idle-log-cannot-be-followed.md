@@ -10,5 +10,6 @@ Status: fixed. No release had it by default.
 The model of the log in the core's simulation soon gives a true number.
 
 **Fix.** A destination also goes by the number that its source gives in answer to a greeting. If the log still can't be read, it pulls.
+At first a restarted source answered greetings that were meant for its last incarnation, so a destination read entries that weren't durable. One seed of the groups' simulation showed that, and a source now ignores them.
 
 **Test.** `ReplayCacheTest.aDestinationCatchesUpByItsSourcesWordWhenTheBookiesKnowOfNothing`.

@@ -51,6 +51,22 @@ class ContinuationTest {
     }
 
     @Test
+    void aFollowerKeepsToThePaceWheneverTheIntentReachesIt() {
+        for (int delayMs = 0; delayMs < 100; delayMs += 20) {
+            long delay = delayMs * MS;
+            whileFollowed(s -> {
+                s.wire.setWeather(new BackgroundFaults(0, 0, 0, 0, 20 * MS));
+                s.world.runFor(SECOND + delay);
+                Split.Terms oneSecond = new Split.Terms(1500, false, Split.Terms.NO_NEIGHBOUR, "operator", "");
+                s.start(new OperatorRequest.Move(partition(s).id(), List.of(), oneSecond, false));
+                s.world.runFor(900 * MS);
+
+                assertThat(s.split().phase()).isEqualTo(Phase.INTENT);
+            });
+        }
+    }
+
+    @Test
     void threeOwnersInARowDieWhileTheyRewrite() {
         whileFollowed(s -> {
             move(s);

@@ -234,6 +234,14 @@ final class FakeLogs implements LogLayer {
             }
 
             @Override
+            public CompletableFuture<Long> knownDurableBeyond(long logId, long entries) {
+                if (entries > 0) {
+                    earlyStarts.merge(logId, replayFromAt(logId, entries - 1), Math::min);
+                }
+                return knownDurable(logId);
+            }
+
+            @Override
             public CompletableFuture<Long> knownDurable(long logId) {
                 if (hidesLiveEnds) {
                     return CompletableFuture.failedFuture(new IOException("no bookie answers"));

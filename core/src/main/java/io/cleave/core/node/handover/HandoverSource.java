@@ -53,6 +53,10 @@ public final class HandoverSource {
             environment.network().send(from, new Gossip.Behind(state.table().version()));
             return;
         }
+        if (pull.tableVersion() < state.self.joinedAt()) {
+            // It is meant for an earlier incarnation, and what we said of our log would be taken for that one's.
+            return;
+        }
         LocalPartition local = state.partitionOf(pull.range().first());
         if (local == null || !isAuthorised(pull, local) || !answering.add(pull.id())) {
             return;

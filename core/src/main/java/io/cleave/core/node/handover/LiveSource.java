@@ -38,6 +38,10 @@ final class LiveSource {
 
     private @Nullable SourceLog log;
     private @Nullable SourcePull pull;
+
+    /** A replay can be caught up before its topics have been counted, or before a new source has rewritten them. */
+    private long plannedTopics;
+
     private boolean mayPull = true;
     private long work;
     private long steps;
@@ -57,6 +61,7 @@ final class LiveSource {
     /** A step before cutover. */
     void prepare(Split split, Child child) {
         pace.advance(split, child, now());
+        plannedTopics = child.topics();
         boolean isPaced = isPaced();
         mayPull = !pace.isSet()
                 || split.kind() == Split.Kind.REBALANCE
@@ -180,7 +185,7 @@ final class LiveSource {
     }
 
     private boolean isPaced() {
-        return pace.isSet() && pace.holdsBack(topics());
+        return pace.isSet() && pace.holdsBack(Math.max(plannedTopics, topics()));
     }
 
     private long topics() {

@@ -7,6 +7,7 @@ import io.cleave.core.node.recovery.ReplayCache.Followed;
 import io.cleave.core.node.recovery.ReplayCache.Need;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.protocol.Handover;
+import io.cleave.core.table.FormatLevel;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +83,8 @@ final class SourceLog implements Supply {
     public void receive(Handover answer) {
         if (answer instanceof Handover.Reached reached && (reached.id() == greetingId || reached.id() == sealId)) {
             link.heard();
-            durable = Math.max(durable, reached.entries());
+            // An earlier build also answers greetings that were meant for its node's last incarnation.
+            durable = link.sourceReads(FormatLevel.EIGHTH) ? Math.max(durable, reached.entries()) : 0;
             if (reached.id() == sealId && awaitsSeal()) {
                 sealedAt = reached.entries();
                 environment.logs().learn(reached.starts());

@@ -357,11 +357,8 @@ public final class ReplayCache {
 
     /** Bookies don't know that a log's last entry is durable, and know nothing at all of one whose ledger is still empty. */
     private CompletableFuture<Long> probe(Replay sofar, long saidDurable) {
-        Logs logs = environment.logs();
-        return (sofar.next() == 0
-                        ? logs.knownDurable(sofar.logId())
-                        : logs.knownDurableBeyond(sofar.logId(), sofar.next()))
-                .thenApply(end -> Math.max(end, saidDurable));
+        long known = Math.max(saidDurable, sofar.next());
+        return environment.logs().knownDurableBeyond(sofar.logId(), known).thenApply(end -> Math.max(end, saidDurable));
     }
 
     private void readClosed(Incarnation writer, Archive archive, Runnable whenRead) {

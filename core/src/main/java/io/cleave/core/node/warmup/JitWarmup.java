@@ -80,20 +80,16 @@ public final class JitWarmup implements Clock, Broker.Watcher {
     }
 
     /** Returns whether every topic ended up with the heir, holding exactly what was acknowledged. */
-<<<<<<< HEAD
     public static boolean play() {
-        return new JitWarmup(false).playsThrough() && new JitWarmup(true).playsThrough() && RelayWarmup.run();
+        return new JitWarmup(false).playsThrough()
+                && new JitWarmup(true).playsThrough()
+                && RelayWarmup.run()
+                && PassingWarmup.run();
     }
 
     private boolean playsThrough() {
         splitThenFailOver();
         return endsAgree();
-=======
-    public static boolean play(boolean continuesLogs) {
-        JitWarmup warmup = new JitWarmup(continuesLogs);
-        warmup.splitThenFailOver();
-        return warmup.endsAgree() && RelayWarmup.run() && PassingWarmup.run();
->>>>>>> next
     }
 
     private void splitThenFailOver() {
