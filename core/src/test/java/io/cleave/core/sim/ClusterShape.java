@@ -58,6 +58,19 @@ public record ClusterShape(
                 formatLevel);
     }
 
+    ClusterShape relievingAbove(int load) {
+        return new ClusterShape(
+                nodes,
+                machines,
+                coordinators,
+                partitions,
+                topics,
+                gossipDelay,
+                limits,
+                patience.relievingAbove(load),
+                formatLevel);
+    }
+
     static final Duration CHECKPOINT_AGE = Duration.ofSeconds(3);
 
     /** For scripted scenarios. */

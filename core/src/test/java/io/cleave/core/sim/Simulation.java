@@ -6,6 +6,7 @@ import static io.cleave.core.sim.World.SECOND;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.Append;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -26,7 +27,14 @@ final class Simulation {
     /** Their lanes wake every 5 ms while a batch waits, which makes a run dearer. */
     private static final int SEEDS_PER_DIRECT_RUN = 20;
 
+    private static final int SEEDS_PER_RELIEVING_RUN = 16;
+
     private Simulation() {}
+
+    /** The seed of the nth run in which the policy relieves owners. */
+    static long relieving(long nth) {
+        return SEEDS_PER_RELIEVING_RUN * nth + 1;
+    }
 
     static Reach run(long seed, @Nullable Consumer<String> trace) {
         return run(seed, FormatLevel.newest(), trace);
@@ -39,7 +47,9 @@ final class Simulation {
 
     static Reach run(long seed, UnaryOperator<ClusterShape> adapt, @Nullable Consumer<String> trace) {
         World world = new World(seed, trace);
-        ClusterShape shape = adapt.apply(ClusterShape.draw(world));
+        boolean relieves = seed % SEEDS_PER_RELIEVING_RUN == 1;
+        ClusterShape drawn = ClusterShape.draw(world);
+        ClusterShape shape = adapt.apply(relieves ? drawn.relievingAbove(1) : drawn);
         int foundedAt = shape.formatLevel();
         BackgroundFaults background = BackgroundFaults.draw(world);
         world.trace(() -> shape + " " + background);
@@ -48,7 +58,13 @@ final class Simulation {
             cluster.await("the ring is dealt out", cluster::isAtRest, Cluster.RECOVERY_BOUND);
         }
         cluster.traffic.touchAll();
-        cluster.traffic.start(world.between(10 * MS, 2 * SECOND), world.random.nextInt(5));
+        cluster.traffic.start(
+                relieves ? world.between(50 * MS, 200 * MS) : world.between(10 * MS, 2 * SECOND),
+                world.random.nextInt(5));
+        if (relieves) {
+            // The policy leaves a cluster alone that has only just started.
+            world.runFor(15 * SECOND);
+        }
         List<DirectProducer> direct = LongStream.of(Append.NO_PRODUCER, DIRECT_PRODUCER)
                 .filter(id -> seed % SEEDS_PER_DIRECT_RUN == 0)
                 .mapToObj(id -> new DirectProducer(cluster, id, id, cluster.traffic.topics()))
@@ -60,7 +76,8 @@ final class Simulation {
             // A hot node's timeout shrinks only after a long time without pauses, which a run with faults never has.
             world.runFor(12 * shape.patience().nodeTimeout().toNanos());
         }
-        Operator operator = new Operator(cluster, cluster.traffic.topics(), world.between(100 * MS, SECOND));
+        Operator operator = new Operator(
+                cluster, cluster.traffic.topics(), world.between(100 * MS, relieves ? 4 * SECOND : SECOND));
         if (foundedAt < FormatLevel.newest()) {
             world.after(world.between(MS, 10 * SECOND), operator::raiseFormatLevel);
         }
@@ -75,10 +92,12 @@ final class Simulation {
             cluster.audit.expectCalmFrom(0);
         } else {
             cluster.wire.setWeather(background);
-            cluster.nemesis.start(world.between(150 * MS, 1500 * MS));
+            cluster.nemesis.start(world.between(150 * MS, relieves ? 5 * SECOND : 1500 * MS));
         }
-        world.runFor(world.between(4 * SECOND, 20 * SECOND));
+        Optional<BusyHosts> busyHosts = relieves ? Optional.of(new BusyHosts(cluster)) : Optional.empty();
+        world.runFor(world.between((relieves ? 12 : 4) * SECOND, 20 * SECOND));
 
+        busyHosts.ifPresent(BusyHosts::stop);
         operator.stop();
         direct.forEach(DirectProducer::stop);
         cluster.heal();

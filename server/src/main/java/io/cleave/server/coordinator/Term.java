@@ -14,7 +14,6 @@ import io.cleave.core.table.Table;
 import io.cleave.server.admin.Candidate.Standing;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
-import io.cleave.server.config.Shedding;
 import io.cleave.server.context.ProcessContext;
 import io.cleave.server.health.ClusterSymptoms;
 import io.cleave.server.health.SymptomCollector;
@@ -289,7 +288,7 @@ final class Term implements AutoCloseable {
                 config.number(Setting.HOT_ABOVE),
                 config.number(Setting.FOLLOW_ABOVE),
                 CoordinatorSettings.USUAL_FOLLOW_TOPICS,
-                Shedding.IS_ON);
+                config.number(Setting.RELIEF_ABOVE));
     }
 
     @Override
