@@ -338,7 +338,11 @@ public final class PendingRequests {
             return Optional.of(new Surveyed(
                     0, List.of(new Control.Slice(parent.range(), known.topics(), known.load())), List.of()));
         }
-        return surveys.of(parent, index);
+        // A dry run is in no hurry, and should show the best plan.
+        boolean mayGuess = !request.dryRun() && parent.isSettled() && failureDetector.isHeard(parent.owner());
+        return surveys.of(parent, index)
+                .or(() -> surveys.guess(parent, loads.of(parent), request instanceof OperatorRequest.Divide)
+                        .filter(guess -> mayGuess));
     }
 
     /** A move gives a partition a new id, which an operator can't foresee. One that has been given orders since is another matter. */
