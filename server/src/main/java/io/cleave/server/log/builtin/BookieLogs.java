@@ -190,7 +190,8 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     public CompletableFuture<Long> knownDurableBeyond(long logId, long entries) {
         return CompletableFuture.completedFuture(chains.remembered(logId))
                 .thenComposeAsync(chain -> DurableProbe.of(chain, reading), reading.loop())
-                .thenCompose(end -> entries > 0 && end > entries ? CompletableFuture.completedFuture(end) : knownDurable(logId));
+                .thenCompose(end ->
+                        entries > 0 && end > entries ? CompletableFuture.completedFuture(end) : knownDurable(logId));
     }
 
     @Override
