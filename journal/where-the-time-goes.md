@@ -2,6 +2,10 @@
 
 This file gets a table for the main job at full size before each round of speed work, and after each big change. The newest comes first.
 
+## c7743bb, with both as the default
+
+**The question.** Relief now leaves a starting cluster alone and empties slow machines, quiet writers are read together, and the compilers have other settings. What do the worst second, the servers' cores and the restart come to, beside dd0c27e on the same machines?
+
 ## f905b61, with the new hand-over and the first shedding switched on
 
 **The question.** One machine can't show what hosts that are slow by turns do to 400 nodes, nor a restart's 400,000 reconnections. So, before the two become the default: what is left of the 13.6 s, of the freeze's 8.3 s and of the restart's 75 s,
