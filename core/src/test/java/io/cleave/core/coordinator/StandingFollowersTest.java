@@ -2,6 +2,8 @@ package io.cleave.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.metrics.Strain;
+import io.cleave.core.metrics.Timings;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.Child;
 import io.cleave.core.table.FormatLevel;
@@ -55,6 +57,21 @@ class StandingFollowersTest {
         stage.run(10_000);
         assertThat(stage.nodes)
                 .allMatch(node -> followersOf(stage, node.info.id()).size() == 1);
+    }
+
+    @Test
+    void aNodeBeginsToFollowOnlyOnceItHasWorkedOffItsBacklog() {
+        ScriptedCluster stage = clusterOf(2);
+        int writer = stage.partition(0).owner().node();
+        ScriptedCluster.Actor other = stage.nodes.get(1 - writer);
+        other.timings = new Timings(Timings.UNKNOWN.stages(), List.of(), List.of(), new Strain(100, 0, 0));
+        stage.growth.put(0L, 4L);
+        stage.run(4000);
+        assertThat(followersOf(stage, writer)).isEmpty();
+
+        other.timings = Timings.UNKNOWN;
+        stage.run(2000);
+        assertThat(followersOf(stage, writer)).containsExactly(other.info.id());
     }
 
     private static ScriptedCluster withALargeBusyNode() {

@@ -12,7 +12,6 @@ import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Partition;
-import io.cleave.core.table.Split;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -31,7 +30,7 @@ import java.util.stream.Stream;
  * {@link HeirPlanner} then prefers as its heir. Followers say in their heartbeats whom they follow, so a new lease holder finds
  * them in place. Where all nodes are busy there are none, and a dead node's load is shared out instead.
  *
- * <p>If {@link CoordinatorSettings#followTopics} is set, each node with that many topics has a follower however busy the others are,
+ * <p>Each node with {@link CoordinatorSettings#followTopics} topics has a follower however busy the others are,
  * since replaying it would take long. If it is very busy too, it has up to three quiet ones, to which it can be split at once.
  */
 public final class FollowerPlanner {
@@ -41,6 +40,9 @@ public final class FollowerPlanner {
     private static final double MAX_SHARE_OF_WRITERS_RATE = 0.25;
 
     private static final int MOST_FOLLOWERS = 3;
+
+    /** A replay begins with the whole log, which would hold up a node that is still working off a backlog. */
+    private static final int TOO_BUSY_PERCENT = 70;
 
     /** A writer keeps its followers until it is below this share of what earned them. */
     private static final double KEPT_DOWN_TO = 0.5;
@@ -110,10 +112,13 @@ public final class FollowerPlanner {
                 .mapToDouble(writer -> rateOf(writer, index))
                 .max()
                 .orElse(0);
+        boolean anyLarge = wanting.stream().anyMatch(writer -> isLarge(writer, 1, index));
         // Worked out once, or a cluster whose nodes are all busy would cost a look at every pair of them.
         List<Member> free = (wanting.isEmpty() ? Stream.<Member>empty() : placement.roomiestFirst(highestRate).stream())
-                .filter(member -> followTopics > 0
-                        || rateOf(member.incarnation(), index) <= MAX_SHARE_OF_WRITERS_RATE * highestRate)
+                .filter(member ->
+                        anyLarge || rateOf(member.incarnation(), index) <= MAX_SHARE_OF_WRITERS_RATE * highestRate)
+                .filter(member ->
+                        failureDetector.slowNodes.strainOf(member.incarnation()).busyPercent() < TOO_BUSY_PERCENT)
                 .collect(Collectors.toCollection(ArrayList::new));
         free.removeAll(followers.writers.keySet());
         replaceOneThatIsSlow(free, followers, index, placement);
@@ -258,12 +263,7 @@ public final class FollowerPlanner {
                 index.ownedBy(writer).stream().mapToLong(loads::heapBytesOf).sum();
         return !failureDetector.mayFailTogether(follower.incarnation(), writer)
                 && !failureDetector.isRetiring(follower)
-                && placement.hasRoom(follower, heapBytes)
-                && (followTopics > 0
-                        || index.openSplits().stream()
-                                .filter(split -> split.kind() != Split.Kind.REBALANCE)
-                                .flatMap(split -> split.moving().stream())
-                                .noneMatch(child -> child.destination().equals(follower.incarnation())));
+                && placement.hasRoom(follower, heapBytes);
     }
 
     private void order(Member follower, Incarnation writer, TableIndex index) {
