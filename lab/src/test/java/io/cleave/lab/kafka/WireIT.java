@@ -139,6 +139,7 @@ class WireIT {
             metadata.topics().add(new MetadataRequestData.MetadataRequestTopic().setName(name));
             var topic = new ProduceRequestData.TopicProduceData()
                     .setName(UUID.randomUUID().toString());
+            topic.partitionData().add(new ProduceRequestData.PartitionProduceData());
             produce.topicData().add(topic);
         }
         // Renamed once they are in, or this test would be the one to take hours.
