@@ -54,9 +54,10 @@ public record ConsumerBeat(
         answer.accept(coordinator.consumers().heartbeat(this));
     }
 
+    /** A build of the level before could read the group, but would refuse its members. */
     @Override
     public int formatLevel() {
-        return FormatLevel.SEVENTH;
+        return FormatLevel.EIGHTH;
     }
 
     /** Whether it could undo a later one, if it were late. Any other is ordered by its epoch. */

@@ -32,6 +32,13 @@ public interface Call<T> {
     /** Takes a node's response, and returns the items that it refused because it isn't their owner. */
     List<T> answered(List<T> items, ApiMessage response);
 
+    /**
+     * Their owner's build doesn't offer the request, and may hang up on it. Returns whether the items are settled without it.
+     */
+    default boolean settleWithoutOwner(List<T> items) {
+        return false;
+    }
+
     /** An attempt got no answer. It may take effect, whatever a later one is told. */
     default void wentUnanswered() {}
 

@@ -244,11 +244,19 @@ public final class Forwarder implements Activity {
             if (wanted != null && !wanted.getNow(true)) {
                 fail();
             } else if (!isHeldUp) {
-                isSent = true;
-                number = sent++;
-                sentAtNanos = now;
-                transport.send(node, call.request(items), holdNanos(), this);
+                send(call.request(items), now);
             }
+        }
+
+        private void send(ApiMessage request, long now) {
+            if (transport.lacks(node, request.apiKey()) && call.settleWithoutOwner(items)) {
+                end();
+                return;
+            }
+            isSent = true;
+            number = sent++;
+            sentAtNanos = now;
+            transport.send(node, request, holdNanos(), this);
         }
 
         /** A node that has just been paused trusts only the requests that follow its first answer. */

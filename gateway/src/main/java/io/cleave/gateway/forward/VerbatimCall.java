@@ -21,6 +21,7 @@ public final class VerbatimCall implements Call<RawMessage> {
     private Runnable onFailure;
     private Runnable onDoubt = () -> {};
     private @Nullable RawMessage lastResponse;
+    private @Nullable RawMessage ifUnknown;
 
     private VerbatimCall(KafkaRequest request, OptionalLong hash, RetryPolicy policy) {
         this(
@@ -62,6 +63,12 @@ public final class VerbatimCall implements Call<RawMessage> {
     /** How to tell that a node wasn't the owner and did nothing. The client sees that response only at the timeout. */
     public VerbatimCall refusedIf(Predicate<RawMessage> test) {
         isRefusal = test;
+        return this;
+    }
+
+    /** The response, if the node's build doesn't offer the request. */
+    public VerbatimCall ifUnknownToNode(RawMessage response) {
+        ifUnknown = response;
         return this;
     }
 
@@ -112,6 +119,15 @@ public final class VerbatimCall implements Call<RawMessage> {
     public List<RawMessage> answered(List<RawMessage> items, ApiMessage response) {
         lastResponse = (RawMessage) response;
         return isRefusal.test(lastResponse) ? items : List.of();
+    }
+
+    @Override
+    public boolean settleWithoutOwner(List<RawMessage> items) {
+        if (ifUnknown == null) {
+            return false;
+        }
+        lastResponse = ifUnknown;
+        return true;
     }
 
     @Override

@@ -148,12 +148,9 @@ public final class GroupRouter {
     }
 
     public void consumerHeartbeat(KafkaRequest request) {
-        if (!Api.HAS_CONSUMER_PROTOCOL) {
-            ConsumerBeats.refuseAsSwitchedOff(request);
-            return;
-        }
         ConsumerGroupHeartbeatRequestData beat = request.parse(new ConsumerGroupHeartbeatRequestData());
         VerbatimCall call = promptCall(request, beat.groupId(), GroupRouter::errorOfConsumerBeat)
+                .ifUnknownToNode(RawMessage.of(ConsumerBeats.refusalDuringUpgrade(), request.version()))
                 .onAnswer(response -> pass(request, response));
         if (beat.memberEpoch() > 0 && beat.topicPartitions() == null) {
             forwarder.forward(request, call);

@@ -201,6 +201,20 @@ final class ManyGroupsCall<R> implements Call<String> {
         return refused;
     }
 
+    /** Clients then ask for the classic description. */
+    @Override
+    public boolean settleWithoutOwner(List<String> ids) {
+        if (request.api() != Api.CONSUMER_GROUP_DESCRIBE) {
+            return false;
+        }
+        var response = new ConsumerGroupDescribeResponseData();
+        ids.forEach(id -> response.groups()
+                .add(new ConsumerGroupDescribeResponseData.DescribedGroup()
+                        .setGroupId(id)
+                        .setErrorCode(Errors.UNSUPPORTED_VERSION.code())));
+        return answered(ids, RawMessage.of(response, request.version())).isEmpty();
+    }
+
     @Override
     public void failed(List<String> ids, boolean inDoubt) {
         // Their results have said so from the start.

@@ -12,12 +12,19 @@ import io.cleave.gateway.produce.ModelOwners;
 import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.wire.ClientEnd;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
 /** What a gateway does when a healthy owner gives no answer. The test plays the owner, and moves the clock. */
@@ -26,11 +33,12 @@ class UnansweredCallsTest {
 
     private final Queue<Transport.Reply> asked = new ArrayDeque<>();
     private final ModelOwners owners = new ModelOwners();
-    private final Transport transport = Reflection.newProxy(
-            Transport.class,
-            (proxy, method, arguments) -> method.getName().equals("send")
-                    ? asked.add((Transport.Reply) arguments[3])
-                    : method.invoke(owners.transport(0), arguments));
+    private final Transport transport =
+            Reflection.newProxy(Transport.class, (proxy, method, arguments) -> switch (method.getName()) {
+                case "send" -> asked.add((Transport.Reply) arguments[3]);
+                case "lacks" -> (short) arguments[1] >= ApiKeys.CONSUMER_GROUP_HEARTBEAT.id;
+                default -> method.invoke(owners.transport(0), arguments);
+            });
     private long nanos;
     private final Forwarder forwarder = new Forwarder(
             transport,
@@ -103,6 +111,21 @@ class UnansweredCallsTest {
         assertThat(made).isPositive();
 
         assertThat(made).isLessThan(20);
+    }
+
+    @Test
+    void theConsumerProtocolIsRefusedForAnOwnerWhoseBuildWouldHangUpOnIt() {
+        client.send(new ConsumerGroupHeartbeatRequestData().setGroupId("g").setMemberEpoch(1), (short) 1);
+        client.send(new ConsumerGroupDescribeRequestData().setGroupIds(List.of("g")), (short) 1);
+        pass(2);
+
+        assertThat(asked).isEmpty();
+        var beat = client.receive(new ConsumerGroupHeartbeatResponseData(), (short) 1);
+        var described = client.receive(new ConsumerGroupDescribeResponseData(), (short) 1);
+        assertThat(List.of(
+                        beat.orElseThrow().errorCode(),
+                        described.orElseThrow().groups().get(0).errorCode()))
+                .containsOnly(Errors.UNSUPPORTED_VERSION.code());
     }
 
     private void pass(int tenths) {

@@ -52,11 +52,7 @@ class ConsumerProtocolIT {
     @Test
     void partitionsChangeHandsOnlyWhenMembersOrTopicsDo() throws Exception {
         Needs.newLibrdkafka();
-        try (Stock stock = new Stock(LocalCluster.start(
-                        folder,
-                        SPEC.with(Setting.NODE_TIMEOUT, "10m"),
-                        new LoopbackHosts(),
-                        List.of("-Dcleave.consumer.protocol=true")));
+        try (Stock stock = new Stock(LocalCluster.start(folder, SPEC.with(Setting.NODE_TIMEOUT, "10m")));
                 Admin admin = stock.admin();
                 var producer = stock.producer(Map.of());
                 WatchedGroup named = new WatchedGroup(groupBeside(ORDERS, "named"), ORDERS, REFUNDS);
@@ -118,23 +114,6 @@ class ConsumerProtocolIT {
             }
             awaitReading(groups, producer, 9);
             groups.forEach(group -> assertThat(group.all("reads")).containsExactlyInAnyOrderElementsOf(written));
-        }
-    }
-
-    @Test
-    void librdkafkaIsToldIfTheProtocolIsOff() throws Exception {
-        Needs.newLibrdkafka();
-        try (LocalCluster cluster = LocalCluster.start(folder, SPEC);
-                WatchedGroup group = new WatchedGroup("refused", ORDERS)) {
-            cluster.startGateway();
-            for (Via via : Via.values()) {
-                group.startLibrdkafka(via.name(), via.servers(cluster));
-            }
-
-            await().atMost(Stock.TIMEOUT)
-                    .untilAsserted(() -> assertThat(group.all("fails"))
-                            .filteredOn(error -> error.contains("API version not supported"))
-                            .hasSize(2));
         }
     }
 

@@ -16,6 +16,7 @@ class KafkaOracleIT {
             throws Exception {
         List<Script> scripts = new ArrayList<>(List.of(
                 new GroupScript(),
+                new ConsumerProtocolScript(),
                 new TopicScript(),
                 new DescribeTopicsScript(),
                 new DescribeGroupsScript(),

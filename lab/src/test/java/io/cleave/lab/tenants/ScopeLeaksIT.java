@@ -2,6 +2,7 @@ package io.cleave.lab.tenants;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import io.cleave.client.CleaveClient;
 import io.cleave.client.ClientOptions;
 import io.cleave.common.Credentials;
@@ -17,7 +18,18 @@ import io.cleave.server.admin.api.TokenLimits;
 import io.cleave.server.config.Setting;
 import io.cleave.server.security.KeyFolder;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.SubscriptionPattern;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -70,6 +82,40 @@ class ScopeLeaksIT {
             cluster.admin().limitToken("rescoped", new TokenLimits(ScopeView.of(Scope.under("rescoped.")), null));
 
             assertThat(socket.isClosedByServer()).isTrue();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theConsumerProtocolMatchesAndDescribesOnlyWhatATokenMaySee(boolean throughGateway) throws Exception {
+        String prefix = "matching" + throughGateway + ".";
+        List<String> group = List.of(prefix + "group");
+        owner.create(prefix + "own").join();
+        owner.create("hidden.topic").join();
+        Credentials member = tenants.add(prefix + "member", Scope.under(prefix), Quota.NONE);
+        Credentials onlooker = tenants.add(
+                prefix + "onlooker", new Scope(List.of(), List.of(), List.of(), List.of(), group), Quota.NONE);
+        Map<String, Object> settings = new HashMap<>(tenants.settings(member, throughGateway));
+        settings.putAll(Map.of("group.id", group.get(0), "group.protocol", "consumer"));
+
+        try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+            consumer.subscribe(new SubscriptionPattern(".*"));
+            while (consumer.assignment().isEmpty()) {
+                consumer.poll(Duration.ofMillis(100));
+            }
+
+            assertThat(assignedIn(cluster.endpoints().stockSettings(cluster.kafkaAddresses()), group))
+                    .containsExactly(new TopicPartition(prefix + "own", 0));
+            assertThat(assignedIn(tenants.settings(onlooker, throughGateway), group)).isEmpty();
+        }
+    }
+
+    private static Set<TopicPartition> assignedIn(Map<String, Object> settings, List<String> group) throws Exception {
+        try (Admin admin = Admin.create(settings)) {
+            var described = admin.describeConsumerGroups(group).all().get().values();
+            return Iterables.getOnlyElement(Iterables.getOnlyElement(described).members())
+                    .assignment()
+                    .topicPartitions();
         }
     }
 

@@ -147,8 +147,6 @@ class TenantsIT {
             try (TenantSocket socket = new TenantSocket(door, tenant)) {
                 for (Api api : Stream.of(Api.values())
                         .filter(each -> each.access() == Api.Access.BY_NAME)
-                        .filter(each ->
-                                Api.HAS_CONSUMER_PROTOCOL || !each.name().startsWith("CONSUMER_GROUP_"))
                         .toList()) {
                     var versions = Api.advertised().apiKeys().find(api.key().id);
                     for (int version = Math.max(versions.minVersion(), api.key().oldestVersion());

@@ -21,6 +21,7 @@ import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -54,6 +55,7 @@ final class Connection {
     private final int node;
     private final Channel channel;
     private final ArrayDeque<Expected> expected = new ArrayDeque<>(4);
+    private final BitSet offered = new BitSet();
     private Uploads uploads = new Uploads();
     private int correlation;
     private boolean open;
@@ -209,6 +211,10 @@ final class Connection {
         return guest == null ? everAnswered : guestGreetedAtNanos.isPresent();
     }
 
+    boolean lacks(short apiKey) {
+        return !offered.isEmpty() && !offered.get(apiKey);
+    }
+
     /**
      * Says who is meant, since another node or cluster may have this address by now. Requests needn't wait for the
      * answer: a node that isn't the one meant acts on none of them.
@@ -311,6 +317,9 @@ final class Connection {
             engine.metStranger(address);
             end();
             return;
+        }
+        if (offered.isEmpty() && response instanceof ApiVersionsResponseData versions) {
+            versions.apiKeys().forEach(api -> offered.set(api.apiKey()));
         }
         Optional<RingUpdate> update = Frames.ringUpdate(response);
         expected.remove();

@@ -103,6 +103,11 @@ final class NodeConnections implements Transport {
     }
 
     @Override
+    public boolean lacks(int node, short apiKey) {
+        return byNode.get(node).lacks(apiKey);
+    }
+
+    @Override
     public boolean isSilent(int node) {
         return isSilentWithin(0, node);
     }

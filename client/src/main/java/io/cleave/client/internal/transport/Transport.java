@@ -16,6 +16,11 @@ public interface Transport {
     /** Whether a ready node has answered on its present connection. If not, it is asked something. */
     boolean greet(int node);
 
+    /** Whether a node that has been greeted has said that it doesn't offer the request. */
+    default boolean lacks(int node, short apiKey) {
+        return false;
+    }
+
     /**
      * Sends to a node that is ready, naming the current ring. One node's replies come in the order sent.
      *

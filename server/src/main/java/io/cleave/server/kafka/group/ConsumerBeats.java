@@ -50,10 +50,8 @@ public final class ConsumerBeats {
         this.surveyor = surveyor;
     }
 
-    /** librdkafka waits in silence for a broker that doesn't offer the request, but reports this. */
-    public static void refuseAsSwitchedOff(KafkaRequest request) {
-        request.answer(refusal(
-                Errors.UNSUPPORTED_VERSION, "Cleave has only the classic protocol: leave group.protocol unset"));
+    public static ConsumerGroupHeartbeatResponseData refusalDuringUpgrade() {
+        return refusal(Errors.UNSUPPORTED_VERSION, explain(GroupError.UNSUPPORTED_VERSION));
     }
 
     /** Answers a request that is wrong in itself, and returns any other. */
@@ -179,7 +177,7 @@ public final class ConsumerBeats {
             case GROUP_ID_NOT_FOUND -> "the group has members of the classic protocol: stop those first";
             case GROUP_MAX_SIZE_REACHED -> "the group has no room for this member, or for all of its topics";
             case UNRELEASED_INSTANCE_ID -> "another process has this group.instance.id, or had it less than 45 s ago";
-            case UNSUPPORTED_VERSION -> "the consumer protocol needs format level 7: finish the cluster's upgrade";
+            case UNSUPPORTED_VERSION -> "the consumer protocol needs format level 8: finish the cluster's upgrade";
             default -> null;
         };
     }

@@ -3,6 +3,7 @@ package io.cleave.server.kafka.group;
 import static io.cleave.server.kafka.group.GroupCalls.codeOf;
 import static io.cleave.server.kafka.group.GroupCalls.orNull;
 
+import io.cleave.core.access.Permission;
 import io.cleave.core.group.GroupError;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.group.GroupResponse.ConsumerDescription;
@@ -12,6 +13,7 @@ import io.cleave.server.kafka.wire.KafkaRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData.Assignment;
@@ -61,17 +63,18 @@ record ConsumerDescriptions(GroupCalls calls) {
         if (found.error() != GroupError.NONE) {
             return new DescribedGroup().setErrorCode(codeOf(found.error()));
         }
+        Predicate<String> isVisible = topic -> request.access().scope().permits(Permission.DESCRIBE, topic);
         return new DescribedGroup()
                 .setGroupState(GroupAdminApi.nameOf(found.state(), true))
                 .setGroupEpoch(found.epoch())
                 .setAssignmentEpoch(found.epoch())
                 .setAssignorName(found.assignor())
                 .setMembers(found.members().stream()
-                        .map(ConsumerDescriptions::described)
+                        .map(member -> described(member, isVisible))
                         .toList());
     }
 
-    private static Member described(ConsumerDescription.Member each) {
+    private static Member described(ConsumerDescription.Member each, Predicate<String> isVisible) {
         return new Member()
                 .setMemberType(CONSUMER_MEMBER)
                 .setMemberId(each.member().id())
@@ -79,15 +82,16 @@ record ConsumerDescriptions(GroupCalls calls) {
                 .setMemberEpoch(each.epoch())
                 .setClientId(each.member().client().id())
                 .setClientHost(each.member().client().host())
-                .setSubscribedTopicNames(each.subscription().names())
+                .setSubscribedTopicNames(each.subscription().names().stream().filter(isVisible).toList())
                 .setSubscribedTopicRegex(orNull(each.subscription().pattern()))
-                .setAssignment(described(each.assigned()))
-                .setTargetAssignment(described(each.target()));
+                .setAssignment(described(each.assigned(), isVisible))
+                .setTargetAssignment(described(each.target(), isVisible));
     }
 
-    private static Assignment described(Map<TopicInfo, List<Integer>> partitions) {
+    private static Assignment described(Map<TopicInfo, List<Integer>> partitions, Predicate<String> isVisible) {
         return new Assignment()
                 .setTopicPartitions(partitions.entrySet().stream()
+                        .filter(each -> isVisible.test(each.getKey().name()))
                         .map(each -> new TopicPartitions()
                                 .setTopicId(TopicIds.toUuid(each.getKey().id()))
                                 .setTopicName(each.getKey().name())

@@ -68,10 +68,6 @@ public final class GroupApis {
 
     /** One that may give partitions up waits for the commits ahead of it, which would be refused afterwards. */
     public void consumerHeartbeat(KafkaRequest request) {
-        if (!Api.HAS_CONSUMER_PROTOCOL) {
-            ConsumerBeats.refuseAsSwitchedOff(request);
-            return;
-        }
         pace.heartbeat();
         beats.read(request).ifPresent(beat -> {
             if (beat.needsOrdering() || beat.owned() != null) {

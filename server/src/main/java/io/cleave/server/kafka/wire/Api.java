@@ -95,13 +95,6 @@ public enum Api {
     DESCRIBE_TRANSACTIONS(
             ApiKeys.DESCRIBE_TRANSACTIONS, 0, 0, TRANSACTION_OWNER, CHANGES_NOTHING, OTHER, BY_SIZE, BY_NAME);
 
-    /**
-     * Lets consumers use {@code group.protocol=consumer}, in which a rebalance stops only the partitions that move. It is off until
-     * it has passed what journal/consumer-protocol.md lists, and until then its stored bytes may change. To try it on a cluster
-     * that you can throw away, give every node and gateway -Dcleave.consumer.protocol=true.
-     */
-    public static final boolean HAS_CONSUMER_PROTOCOL = Boolean.getBoolean("cleave.consumer.protocol");
-
     /** Who serves a request. */
     public enum Target {
         /** Whichever process it reaches, even a gateway. */
@@ -179,10 +172,6 @@ public enum Api {
     public static ApiVersionsResponseData advertised() {
         ApiVersionsResponseData response = new ApiVersionsResponseData();
         for (Api api : ALL) {
-            // It is answered all the same, since a gateway that has the protocol may pass it on.
-            if (api == CONSUMER_GROUP_DESCRIBE && !HAS_CONSUMER_PROTOCOL) {
-                continue;
-            }
             response.apiKeys()
                     .add(new ApiVersion()
                             .setApiKey(api.key.id)
