@@ -13,7 +13,6 @@ import io.cleave.server.kafka.group.ConsumerBeats;
 import io.cleave.server.kafka.group.FindCoordinatorApi;
 import io.cleave.server.kafka.group.OffsetDeleteRequest;
 import io.cleave.server.kafka.memory.MemoryPool;
-import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.RepeatedCommits;
 import java.time.Duration;

@@ -10,7 +10,6 @@ import io.cleave.core.ring.TopicNames;
 import io.cleave.lab.Needs;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
-import io.cleave.lab.cluster.LoopbackHosts;
 import io.cleave.lab.command.Invocation;
 import io.cleave.lab.kafka.Stock;
 import io.cleave.server.config.Setting;

@@ -3,6 +3,10 @@ package io.cleave.lab.interop;
 import static io.cleave.lab.interop.GroupWire.offset;
 import static org.awaitility.Awaitility.await;
 
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.protocol.ApiKeys;
 import io.cleave.lab.interop.GroupWire.Member;
 import io.cleave.lab.kafka.Stock;
 import java.io.IOException;
@@ -50,10 +54,11 @@ final class ConsumerProtocolScript implements Script.Repeated {
             session.ask("before the first has let go, the second holds", second::beat);
             await().atMost(Stock.TIMEOUT).until(() -> first.beat() == 1 && second.beat() == 1);
             session.ask("describe two members", () -> describeOnceStable(wire, first, second));
-            var lost = offset(3).setPartitionIndex(second.held.get(0).partitions().get(0));
+            var lost =
+                    offset(3).setPartitionIndex(second.held.get(0).partitions().get(0));
             session.ask(
                     "a late commit of a partition that has moved",
-                    () -> wire.commit(first.member().inGeneration(epochWithBoth), topic, lost));
+                    () -> commit(wire, first.member().inGeneration(epochWithBoth), topic, lost));
 
             session.ask("a static member's leave", () -> first.send(first.beatIn(-2)));
             RawMember heir = new RawMember(wire, "heir", "one", topic);
@@ -63,7 +68,7 @@ final class ConsumerProtocolScript implements Script.Repeated {
             session.ask("the earlier process's heartbeat", () -> first.send(first.beatIn(1)));
             session.ask("a leave", () -> second.send(second.beatIn(-1)));
             session.ask("a leave again", () -> second.send(second.beatIn(-1)));
-            session.ask("a commit after leaving", () -> wire.commit(new Member("second", null, 1), topic, offset(4)));
+            session.ask("a commit after leaving", () -> commit(wire, new Member("second", null, 1), topic, offset(4)));
         }
         try (GroupWire wire = GroupWire.connect(session.servers, session.name("classic-" + session.stage()))) {
             wire.join(wire.joinRequest(new Member("", "one", -1), topic));
@@ -80,19 +85,31 @@ final class ConsumerProtocolScript implements Script.Repeated {
 
     private static void askAboutMistakes(Session session, RawMember member, String topic) throws Exception {
         GroupWire wire = member.wire;
-        session.ask("a stranger's heartbeat", () -> member.send(member.beatIn(1).setMemberId("x").setInstanceId(null)));
+        session.ask(
+                "a stranger's heartbeat",
+                () -> member.send(member.beatIn(1).setMemberId("x").setInstanceId(null)));
         session.ask("a heartbeat in a later epoch", () -> member.send(member.beatIn(member.epoch + 5)));
         session.ask("a taken instance id", () -> new RawMember(wire, "twin", "one", topic).join(join -> {}));
-        session.ask("a member's commit", () -> wire.commit(member.member(), topic, offset(1)));
+        session.ask("a member's commit", () -> commit(wire, member.member(), topic, offset(1)));
         session.ask(
                 "a commit in a later epoch",
-                () -> wire.commit(member.member().inGeneration(member.epoch + 5), topic, offset(2)));
-        session.ask("an outsider's commit", () -> wire.commit(Member.NONE, topic, offset(2)));
+                () -> commit(wire, member.member().inGeneration(member.epoch + 5), topic, offset(2)));
+        session.ask("an outsider's commit", () -> commit(wire, Member.NONE, topic, offset(2)));
         session.ask("a classic heartbeat", () -> wire.heartbeat(new Member("x", null, 1)));
-        session.ask("delete the group", () -> session.admin
-                .deleteConsumerGroups(List.of(wire.group()))
-                .all()
-                .get());
+        session.ask(
+                "delete the group",
+                () -> session.admin
+                        .deleteConsumerGroups(List.of(wire.group()))
+                        .all()
+                        .get());
+    }
+
+    /** Kafka demands version 9 of such a group's members, and Cleave ends at version 8. */
+    private static Errors commit(GroupWire wire, Member member, String topic, OffsetCommitRequestPartition offset)
+            throws IOException {
+        var offered = wire.client().call(new ApiVersionsRequestData(), new ApiVersionsResponseData(), 0);
+        int newest = offered.apiKeys().find(ApiKeys.OFFSET_COMMIT.id).maxVersion();
+        return wire.commitInVersion(Math.min(9, newest), member, topic, offset);
     }
 
     private static String describeOnceStable(GroupWire wire, RawMember... members) {
@@ -121,7 +138,8 @@ final class ConsumerProtocolScript implements Script.Repeated {
                                 each.memberType(),
                                 each.subscribedTopicNames(),
                                 each.assignment().topicPartitions().stream()
-                                        .map(topic -> topic.topicName() + " " + topic.partitions().size())
+                                        .map(topic -> topic.topicName() + " "
+                                                + topic.partitions().size())
                                         .toList(),
                                 each.assignment().equals(each.targetAssignment())))
                 .sorted()
@@ -185,7 +203,9 @@ final class ConsumerProtocolScript implements Script.Repeated {
                 epoch = response.memberEpoch();
                 if (response.assignment() != null) {
                     held = response.assignment().topicPartitions().stream()
-                            .map(each -> new TopicPartitions().setTopicId(each.topicId()).setPartitions(each.partitions()))
+                            .map(each -> new TopicPartitions()
+                                    .setTopicId(each.topicId())
+                                    .setPartitions(each.partitions()))
                             .toList();
                 }
             }

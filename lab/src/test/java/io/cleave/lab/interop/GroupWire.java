@@ -137,13 +137,18 @@ record GroupWire(String group, RawClient client) implements AutoCloseable {
 
     /** The first offset's error. */
     Errors commit(Member member, String topic, OffsetCommitRequestPartition... offsets) throws IOException {
+        return commitInVersion(8, member, topic, offsets);
+    }
+
+    Errors commitInVersion(int version, Member member, String topic, OffsetCommitRequestPartition... offsets)
+            throws IOException {
         var commit = new OffsetCommitRequestData()
                 .setGroupId(group)
                 .setMemberId(member.id())
                 .setGroupInstanceId(member.instanceId())
                 .setGenerationIdOrMemberEpoch(member.generation())
                 .setTopics(List.of(new OffsetCommitRequestTopic().setName(topic).setPartitions(List.of(offsets))));
-        var committed = client.call(commit, new OffsetCommitResponseData(), 8);
+        var committed = client.call(commit, new OffsetCommitResponseData(), version);
         return Errors.forCode(committed.topics().get(0).partitions().get(0).errorCode());
     }
 

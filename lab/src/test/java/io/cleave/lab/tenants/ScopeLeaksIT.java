@@ -27,20 +27,20 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.SubscriptionPattern;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.StringDeserializer;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ways in which a tenant could keep, or learn, what its scope doesn't give it. */
 @Timeout(180)
@@ -106,7 +106,8 @@ class ScopeLeaksIT {
 
             assertThat(assignedIn(cluster.endpoints().stockSettings(cluster.kafkaAddresses()), group))
                     .containsExactly(new TopicPartition(prefix + "own", 0));
-            assertThat(assignedIn(tenants.settings(onlooker, throughGateway), group)).isEmpty();
+            assertThat(assignedIn(tenants.settings(onlooker, throughGateway), group))
+                    .isEmpty();
         }
     }
 

@@ -82,7 +82,8 @@ record ConsumerDescriptions(GroupCalls calls) {
                 .setMemberEpoch(each.epoch())
                 .setClientId(each.member().client().id())
                 .setClientHost(each.member().client().host())
-                .setSubscribedTopicNames(each.subscription().names().stream().filter(isVisible).toList())
+                .setSubscribedTopicNames(
+                        each.subscription().names().stream().filter(isVisible).toList())
                 .setSubscribedTopicRegex(orNull(each.subscription().pattern()))
                 .setAssignment(described(each.assigned(), isVisible))
                 .setTargetAssignment(described(each.target(), isVisible));

@@ -3,7 +3,6 @@ package io.cleave.server.kafka.group;
 import io.cleave.core.group.GroupBroker;
 import io.cleave.core.table.Table;
 import io.cleave.server.kafka.common.TopicDirectory;
-import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.RepeatedCommits;
 import io.cleave.server.listing.GroupShares;
