@@ -138,6 +138,12 @@ public final class Tags {
     public static final int REVOKED_TOKENS = 10_041;
 
     /**
+     * In an ApiVersions request before any token is shown: a gateway's voucher. In the response: a line for each token that allows
+     * SCRAM, with its name, a space and its verifier. There are none if the node doesn't take that gateway's word.
+     */
+    public static final int SCRAM_VERIFIERS = 10_042;
+
+    /**
      * In a gateway's DescribeCluster request, as two lines of text: the network in which its address is valid, and that address. In the
      * response: the addresses that gateways have lately announced for that network, one to a line.
      */

@@ -27,6 +27,7 @@ import io.cleave.server.kafka.admin.AdminApis;
 import io.cleave.server.kafka.admin.RecordDeletions;
 import io.cleave.server.kafka.api.CoordinatorApis;
 import io.cleave.server.kafka.home.InnerGateway;
+import io.cleave.server.kafka.login.ExpiringLogin;
 import io.cleave.server.kafka.order.Sender;
 import io.cleave.server.kafka.order.TopicTurns;
 import io.cleave.server.kafka.wire.Api;
@@ -209,6 +210,7 @@ final class ClientSession implements InnerGateway.Session {
             case CREATE_TOPICS, CREATE_PARTITIONS, ALTER_CONFIGS, INCREMENTAL_ALTER_CONFIGS ->
                 () -> passOn(forwarder(upstream), request, wasPaused);
             case API_VERSIONS -> () -> greet(upstream, request);
+            case SASL_HANDSHAKE, SASL_AUTHENTICATE -> () -> ExpiringLogin.refuse(request);
             case INIT_PRODUCER_ID ->
                 CoordinatorApis.needsCoordinator(request)
                         ? () -> transactions(upstream).initProducerId(request)

@@ -1,7 +1,9 @@
 package io.cleave.gateway;
 
 import io.cleave.core.ring.Address;
+import io.cleave.server.identity.Identities;
 import io.cleave.server.kafka.login.KafkaPort;
+import io.cleave.server.kafka.login.Logins;
 import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.RequestMetrics;
 import io.cleave.server.metrics.Metric;
@@ -32,6 +34,8 @@ public final class Gateway implements Monitored, AutoCloseable {
     private final Sessions sessions;
     private final GatewayOptions options;
     private final Upstreams upstreams;
+    private final Optional<Identities> identities;
+    private final Optional<NodesVerifiers> verifiers;
     private final KafkaPort port;
     private final ClusterProbe cluster;
     private final Isolation isolation;
@@ -48,13 +52,15 @@ public final class Gateway implements Monitored, AutoCloseable {
         upstreams = sessions.upstreams;
         cluster = new ClusterProbe(sessions.queryThread, options.bootstrap());
         isolation = new Isolation(upstreams::knownNodes, node -> ClusterProbe.connects(loginThread, node));
-        port = new KafkaPort(
-                options.limits(),
-                sessions.budgets(),
-                options.keys()
-                        .map(keys -> new KafkaPort.Security(
-                                keys, new GatewayAuthenticator(upstreams, isolation, loginThread.next(), keys))),
-                sessions::newSession);
+        identities = Identities.of(options.identities(), options.keys(), Optional.empty());
+        verifiers = identities.map(
+                own -> new NodesVerifiers(options.keys().orElseThrow(), own.vouchers(), upstreams::knownNodes));
+        Optional<Logins> logins = options.keys()
+                .map(keys -> new Logins(
+                        new GatewayAuthenticator(
+                                upstreams, isolation, verifiers.orElseThrow(), loginThread.next(), keys),
+                        identities.orElseThrow()));
+        port = new KafkaPort(options.limits(), sessions.budgets(), logins, sessions::newSession);
     }
 
     /** Listens at once, even if no node can be reached yet. Requests wait for one. */
@@ -113,6 +119,8 @@ public final class Gateway implements Monitored, AutoCloseable {
     public void close() {
         port.close();
         sessions.close();
+        identities.ifPresent(Identities::close);
+        verifiers.ifPresent(NodesVerifiers::close);
         loginThread.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         pauseThread.shutdown();
     }

@@ -5,6 +5,7 @@ import io.cleave.client.internal.net.ClientLoop;
 import io.cleave.client.internal.net.Login;
 import io.cleave.common.Credentials;
 import io.cleave.core.Bugs;
+import io.cleave.core.access.Identity;
 import io.cleave.server.security.Authenticator;
 import io.cleave.server.security.Keys;
 import io.cleave.server.security.Principal;
@@ -19,12 +20,15 @@ import java.util.concurrent.CompletableFuture;
 final class GatewayAuthenticator implements Authenticator {
     private final Upstreams upstreams;
     private final Isolation isolation;
+    private final NodesVerifiers verifiers;
     private final EventLoop thread;
     private final Login tls;
     private final TokenChecks checks;
 
     /** @param thread one that serves no client, since any stranger can cause a TLS handshake on it */
-    GatewayAuthenticator(Upstreams upstreams, Isolation isolation, EventLoop thread, Keys keys) {
+    GatewayAuthenticator(
+            Upstreams upstreams, Isolation isolation, NodesVerifiers verifiers, EventLoop thread, Keys keys) {
+        this.verifiers = verifiers;
         this.upstreams = upstreams;
         this.isolation = isolation;
         this.thread = thread;
@@ -50,6 +54,11 @@ final class GatewayAuthenticator implements Authenticator {
                 : CompletableFuture.completedFuture(Optional.empty()));
         var unused = verdict.whenComplete(Bugs.guarded((principal, failure) -> check.cancel(false)));
         return verdict;
+    }
+
+    @Override
+    public CompletableFuture<Optional<Identity>> scramVerifierOf(String user) {
+        return verifiers.of(user);
     }
 
     @Override

@@ -7,7 +7,9 @@ import io.cleave.client.internal.net.ClientLoop;
 import io.cleave.client.internal.net.Login;
 import io.cleave.common.Credentials;
 import io.cleave.core.ring.Address;
+import io.cleave.server.identity.Identities;
 import io.cleave.server.kafka.login.KafkaPort;
+import io.cleave.server.kafka.login.Logins;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.kafka.wire.ConnectionHandler;
@@ -44,7 +46,8 @@ class StrangersLoginsTest implements ConnectionHandler {
     @Test
     void theyAreCheckedAwayFromClientsQueriesAndSeldomLogged(@TempDir Path folder) throws Exception {
         Keys keys = new Keys(new KeyFolder(folder.resolve("keys")).create().addHost(host));
-        var refusesAll = new KafkaPort.Security(keys, secret -> CompletableFuture.completedFuture(Optional.empty()));
+        var refusesAll = new Logins(
+                secret -> CompletableFuture.completedFuture(Optional.empty()), Identities.ofClusterAlone(keys));
         PrintStream usual = System.err;
         long began = System.nanoTime();
 

@@ -2,6 +2,8 @@ package io.cleave.cli.cluster;
 
 import io.cleave.cli.terminal.Columns;
 import io.cleave.cli.terminal.Terminal;
+import io.cleave.common.Credentials;
+import io.cleave.core.access.Identity;
 import io.cleave.core.access.Quota;
 import io.cleave.core.access.Right;
 import io.cleave.server.admin.api.AdminClient;
@@ -10,11 +12,13 @@ import io.cleave.server.admin.api.TokenChangeView;
 import io.cleave.server.admin.api.TokenLimits;
 import io.cleave.server.admin.api.TokenOrder;
 import io.cleave.server.admin.api.TokenView;
+import io.cleave.server.security.ScramVerifier;
 import io.cleave.server.security.TokenFiles;
 import io.cleave.server.security.Tokens;
 import io.cleave.server.util.ConfigException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -30,7 +34,8 @@ public final class TokenCommands {
 
     @Command(
             name = "add",
-            description = "Makes a token, writes it to files, and has every server accept it.",
+            description =
+                    "Makes a token, writes it to files, and has every server accept it. One for --oauth or --certificate alone has no secret.",
             sortOptions = false,
             footer =
                     "%nExamples:%n  cleave token add billing --prefix billing. --read shared. --write-rate 10MB --max-topics 5000"
@@ -44,6 +49,9 @@ public final class TokenCommands {
                             description = "Default: client.")
                     Right right,
             @Mixin TokenLimitOptions limits,
+            @Mixin IdentityOptions users,
+            @Option(names = "--scram", description = "Its secret also works by SCRAM, with its name as the user.")
+                    boolean scram,
             @Option(
                             names = "--dir",
                             paramLabel = "DIR",
@@ -57,12 +65,24 @@ public final class TokenCommands {
                     "say what the token opens, with --prefix, --read, --write and so on, or with --all");
         }
         AdminClient admin = terminal.connect();
+        List<String> allowed = users.given();
+        if (!allowed.isEmpty() && !scram) {
+            String unknown = Tokens.digest(Tokens.newSecret());
+            TokenChangeView change = admin.addToken(
+                    new TokenOrder(name, right.toString(), unknown, limits.scope(), limits.quota(), allowed));
+            show(terminal, change, table(List.of(change.token())));
+            limits.doubt().ifPresent(terminal::aside);
+            return;
+        }
         // The files come first, so that the cluster never accepts a secret that nobody has.
         TokenFiles files = new TokenFiles(folder, name);
         String secret = files.create(right, terminal.authority());
+        if (scram) {
+            allowed.add(ScramVerifier.of(secret).text());
+        }
         try {
-            TokenOrder order =
-                    new TokenOrder(name, right.toString(), Tokens.digest(secret), limits.scope(), limits.quota());
+            TokenOrder order = new TokenOrder(
+                    name, right.toString(), Tokens.digest(secret), limits.scope(), limits.quota(), allowed);
             show(terminal, admin.addToken(order), "The token is in " + files.token() + ".");
             limits.doubt().ifPresent(terminal::aside);
         } catch (AdminException e) {
@@ -84,6 +104,63 @@ public final class TokenCommands {
         TokenChangeView change = terminal.connect().limitToken(name, new TokenLimits(limits.scope(), limits.quota()));
         show(terminal, change, table(List.of(change.token())));
         limits.doubt().ifPresent(terminal::aside);
+    }
+
+    @Command(
+            name = "allow",
+            description = "Lets further identities use a client token's scope and quota.",
+            sortOptions = false,
+            footer = "%nExample:%n  cleave token allow billing --oauth billing-service --certificate CN=billing,O=Acme")
+    void allow(
+            @Parameters(paramLabel = "NAME") String name,
+            @Mixin IdentityOptions users,
+            @Option(
+                            names = "--scram",
+                            paramLabel = "FILE",
+                            description = "NAME.token, whose secret then works by SCRAM too.")
+                    @Nullable
+                    Path secretFile,
+            @Mixin Terminal terminal) {
+        List<String> allowed = users.given();
+        if (secretFile != null) {
+            String secret = Credentials.read(terminal.authority(), secretFile).token();
+            if (!Tokens.isWellFormed(secret)) {
+                throw new ConfigException(secretFile + " doesn't hold a secret that Cleave has made");
+            }
+            allowed.add(ScramVerifier.of(secret).text());
+        }
+        change(terminal, name, allowed, List.of());
+    }
+
+    @Command(
+            name = "disallow",
+            description =
+                    "Takes identities off a token. All of its connections are closed, and the others log in again.",
+            sortOptions = false)
+    void disallow(
+            @Parameters(paramLabel = "NAME") String name,
+            @Mixin IdentityOptions users,
+            @Option(names = "--scram", description = "Its secret no longer works by SCRAM.") boolean scram,
+            @Mixin Terminal terminal) {
+        List<String> disallowed = users.given();
+        if (scram) {
+            disallowed.add(new Identity(Identity.Kind.SCRAM, "").text());
+        }
+        change(terminal, name, List.of(), disallowed);
+    }
+
+    private static void change(Terminal terminal, String name, List<String> allowed, List<String> disallowed) {
+        if (allowed.isEmpty() && disallowed.isEmpty()) {
+            throw new ConfigException("give --oauth, --certificate or --scram");
+        }
+        AdminClient admin = terminal.connect();
+        // A mistyped identity mustn't look shut out.
+        List<TokenView> before = disallowed.isEmpty() ? List.of() : admin.tokens();
+        TokenChangeView change = admin.limitToken(name, new TokenLimits(null, null, allowed, disallowed));
+        show(terminal, change, table(List.of(change.token())));
+        if (before.contains(change.token())) {
+            throw new ConfigException("the token allowed none of those identities, and is unchanged");
+        }
     }
 
     @Command(
@@ -113,6 +190,7 @@ public final class TokenCommands {
                         token -> isClient(token)
                                 ? token.quota().applyTo(Quota.NONE).describe()
                                 : "")
+                .text("ALLOWS", token -> String.join("; ", token.identities()))
                 .of(tokens);
     }
 

@@ -4,11 +4,13 @@ import io.cleave.cli.terminal.ExitCodes;
 import io.cleave.core.ring.Address;
 import io.cleave.gateway.GatewayMain;
 import io.cleave.gateway.GatewayOptions;
+import io.cleave.server.config.Config;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.security.Keys;
 import io.cleave.server.util.ConfigException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +64,12 @@ public final class GatewayCommand implements Callable<Integer> {
     private @Nullable Path securityDir;
 
     @Option(
+            names = "--identities",
+            paramLabel = "FILE",
+            description = "A server's configuration, of which it takes the settings that begin with clients. or oauth.")
+    private @Nullable Path identities;
+
+    @Option(
             names = "--insecure",
             description = "Lets it listen beyond loopback without --security-dir, open to anybody who can reach it.")
     private boolean insecure;
@@ -81,7 +89,8 @@ public final class GatewayCommand implements Callable<Integer> {
                         address(listen),
                         address(advertise == null ? listen : advertise),
                         Optional.ofNullable(securityDir).map(Keys::new),
-                        Limits.ofThisMachine(small)),
+                        Limits.ofThisMachine(small),
+                        identities == null ? new Config(Map.of()) : Config.read(identities)),
                 metrics == null ? new Address(address(listen).host(), METRICS_PORT) : address(metrics),
                 insecure);
         return ExitCodes.OK;

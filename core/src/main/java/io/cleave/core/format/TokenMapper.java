@@ -1,5 +1,6 @@
 package io.cleave.core.format;
 
+import io.cleave.core.access.Identity;
 import io.cleave.core.access.Quota;
 import io.cleave.core.access.Right;
 import io.cleave.core.access.Scope;
@@ -30,6 +31,8 @@ final class TokenMapper {
                         .setTopics(quota.topics()))
                 .setInFile(token.inFile())
                 .setRevoked(token.revoked())
+                .addAllIdentities(
+                        token.identities().stream().map(TokenMapper::toProto).toList())
                 .build();
     }
 
@@ -48,7 +51,26 @@ final class TokenMapper {
                         scope.getDescribeGroupsList()),
                 new Quota(quota.getWriteBytesPerSecond(), quota.getReadBytesPerSecond(), quota.getTopics()),
                 proto.getInFile(),
-                proto.getRevoked());
+                proto.getRevoked(),
+                proto.getIdentitiesList().stream().map(TokenMapper::fromProto).toList());
+    }
+
+    private static TableProto.Identity toProto(Identity identity) {
+        TableProto.Identity.Builder proto = TableProto.Identity.newBuilder();
+        return switch (identity.kind()) {
+            case OAUTH -> proto.setOauth(identity.name()).build();
+            case CERTIFICATE -> proto.setCertificate(identity.name()).build();
+            case SCRAM -> proto.setScram(identity.name()).build();
+        };
+    }
+
+    private static Identity fromProto(TableProto.Identity proto) {
+        return switch (proto.getKindCase()) {
+            case OAUTH -> new Identity(Identity.Kind.OAUTH, proto.getOauth());
+            case CERTIFICATE -> new Identity(Identity.Kind.CERTIFICATE, proto.getCertificate());
+            case SCRAM -> new Identity(Identity.Kind.SCRAM, proto.getScram());
+            case KIND_NOT_SET -> throw new UnknownCaseException("identity");
+        };
     }
 
     private static TableProto.Right toProto(Right right) {

@@ -127,6 +127,9 @@ public record LostSettings(
                     ? Math.max(needed, put.family().formatLevel())
                     : needed;
         }
+        if (tokens.stream().anyMatch(token -> !token.identities().isEmpty())) {
+            needed = Math.max(needed, FormatLevel.EIGHTH);
+        }
         if (formatLevel < needed) {
             changes.add(changes.size() - families.size(), new Change.RaiseFormatLevel(needed));
         }

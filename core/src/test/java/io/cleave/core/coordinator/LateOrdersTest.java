@@ -2,6 +2,7 @@ package io.cleave.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.access.IdentityEdit;
 import io.cleave.core.access.Quota;
 import io.cleave.core.access.Right;
 import io.cleave.core.access.Scope;
@@ -250,7 +251,7 @@ class LateOrdersTest {
     void overlappingChangesOfAScopeAndAQuotaBothHold() {
         Token client = token("team", Right.CLIENT, 1);
         give(new AddToken(client, "ada"));
-        Sent scope = send(new LimitToken(client, Scope.under("team."), null, null, null, "ada"));
+        Sent scope = send(new LimitToken(client, Scope.under("team."), null, null, null, IdentityEdit.NONE, "ada"));
         Sent quota = send(topics(client, 50));
         deliver(scope);
         deliver(quota);
@@ -269,7 +270,8 @@ class LateOrdersTest {
 
         assertRefused(stage.ask(new RevokeToken(renewed, List.of(), "ada"), before), Reason.OVERTAKEN);
         assertRefused(
-                stage.ask(new LimitToken(renewed, Scope.NOTHING, null, null, null, "ada"), before), Reason.OVERTAKEN);
+                stage.ask(new LimitToken(renewed, Scope.NOTHING, null, null, null, IdentityEdit.NONE, "ada"), before),
+                Reason.OVERTAKEN);
     }
 
     @Test
@@ -389,7 +391,7 @@ class LateOrdersTest {
     }
 
     private static LimitToken topics(Token token, long most) {
-        return new LimitToken(token, null, null, null, most, "ada");
+        return new LimitToken(token, null, null, null, most, IdentityEdit.NONE, "ada");
     }
 
     private static Token token(String name, Right right, int secret) {

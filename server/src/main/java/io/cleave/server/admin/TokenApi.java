@@ -1,5 +1,7 @@
 package io.cleave.server.admin;
 
+import io.cleave.core.access.Identity;
+import io.cleave.core.access.IdentityEdit;
 import io.cleave.core.access.Quota;
 import io.cleave.core.access.Right;
 import io.cleave.core.access.Scope;
@@ -19,6 +21,7 @@ import io.cleave.server.admin.api.TokenOrder;
 import io.cleave.server.admin.api.TokenView;
 import io.cleave.server.admin.http.HttpCall;
 import io.cleave.server.security.Keys;
+import io.cleave.server.security.ScramVerifier;
 import io.cleave.server.security.TokenDirectory;
 import io.cleave.server.security.Tokens;
 import java.time.Duration;
@@ -28,6 +31,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import javax.security.auth.x500.X500Principal;
+import org.jspecify.annotations.Nullable;
 
 /** Lists, adds, limits and revokes tokens. A change is answered once the nodes have it, or with those that don't. */
 final class TokenApi {
@@ -69,7 +74,7 @@ final class TokenApi {
         Token bare = new Token(order.name(), right, digest, Scope.NOTHING, Quota.NONE, false, false);
         return commit(
                 new OperatorRequest.AddToken(
-                        limits(new TokenLimits(order.scope(), order.quota()), bare, call)
+                        limits(new TokenLimits(order.scope(), order.quota(), order.allow(), null), bare, call)
                                 .applyTo(bare),
                         call.caller()),
                 call,
@@ -90,7 +95,36 @@ final class TokenApi {
                 quota.writeBytesPerSecond(),
                 quota.readBytesPerSecond(),
                 quota.topics(),
+                editIn(limits),
                 call.caller());
+    }
+
+    private static IdentityEdit editIn(TokenLimits limits) {
+        List<Identity> allowed = identitiesIn(limits.allow());
+        if (allowed.stream()
+                .anyMatch(each -> each.kind() == Identity.Kind.SCRAM && !ScramVerifier.isWellFormed(each))) {
+            throw AdminException.invalid("'scram:' takes a verifier, which 'cleave token allow --scram' makes");
+        }
+        return new IdentityEdit(allowed, identitiesIn(limits.disallow()));
+    }
+
+    private static List<Identity> identitiesIn(@Nullable List<String> texts) {
+        return texts == null
+                ? List.of()
+                : texts.stream().map(TokenApi::identityIn).toList();
+    }
+
+    private static Identity identityIn(@Nullable String text) {
+        Identity identity = Identity.parse(String.valueOf(text))
+                .orElseThrow(() -> AdminException.invalid("an identity begins with oauth:, certificate: or scram:"));
+        try {
+            return identity.kind() == Identity.Kind.CERTIFICATE
+                    ? new Identity(identity.kind(), new X500Principal(identity.name()).getName())
+                    : identity;
+        } catch (IllegalArgumentException malformed) {
+            throw AdminException.invalid(
+                    "write a certificate's subject as 'openssl x509 -noout -subject -nameopt RFC2253' does after 'subject='");
+        }
     }
 
     /** A repeat finds the revoked token, and is answered as the first call was. */

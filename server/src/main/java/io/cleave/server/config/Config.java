@@ -163,6 +163,11 @@ public final class Config {
         return value;
     }
 
+    /** Empty too if it is given as nothing. */
+    public Optional<String> ifGiven(Setting setting) {
+        return Optional.ofNullable(given.get(setting)).filter(value -> !value.isEmpty());
+    }
+
     public int number(Setting setting) {
         if (!text(setting).matches("\\d{1,9}")) {
             throw wrong(setting);

@@ -30,6 +30,31 @@ public enum Setting {
     SMALL("small", Kind.FLAG, "false", "small caches and few threads, for many processes on one machine"),
 
     SECURITY_DIR("security.dir", Kind.TEXT, "", "this host's folder from 'cleave keys create'; no security if empty"),
+    CLIENTS_CERTIFICATE(
+            "clients.certificate",
+            Kind.TEXT,
+            "",
+            "a PEM file with the chain that the Kafka port shows to clients; the cluster's own if empty"),
+    CLIENTS_KEY("clients.key", Kind.TEXT, "", "a PEM file with its key; clients.certificate itself if empty"),
+    CLIENTS_AUTHORITY(
+            "clients.authority", Kind.TEXT, "", "a PEM file with the authorities whose certificates log clients in"),
+    CLIENTS_REVOKED("clients.revoked", Kind.TEXT, "", "a file with those authorities' lists of revoked certificates"),
+    CLIENTS_GATEWAYS(
+            "clients.gateways",
+            Kind.TEXT,
+            "",
+            "the hosts of the gateways that may log clients in by OAuth, a certificate or SCRAM, with commas"),
+    OAUTH_JWKS_URI(
+            "oauth.jwks.uri", Kind.TEXT, "", "where the identity provider publishes its keys; no OAuth if empty"),
+    OAUTH_ISSUER("oauth.issuer", Kind.TEXT, null, "the iss of the provider's tokens"),
+    OAUTH_AUDIENCE("oauth.audience", Kind.TEXT, null, "the aud of the tokens that are meant for this cluster"),
+    OAUTH_CLAIM(
+            "oauth.claim", Kind.TEXT, "sub", "the claim that says who a client is, with a string or a list of them"),
+    OAUTH_AUTHORITY(
+            "oauth.authority",
+            Kind.TEXT,
+            "",
+            "a PEM file with the authority of oauth.jwks.uri; those that Java trusts if empty"),
 
     /**
      * Stock BookKeeper gains a mature storage engine, and no speed. It isn't the default because it needs a cluster of
@@ -163,6 +188,10 @@ public enum Setting {
 
     public String key() {
         return key;
+    }
+
+    public boolean isAboutIdentities() {
+        return key.startsWith("clients.") || key.startsWith("oauth.");
     }
 
     Kind kind() {

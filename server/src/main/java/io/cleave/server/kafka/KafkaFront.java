@@ -20,6 +20,7 @@ import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.transaction.TransactionBroker;
 import io.cleave.server.config.Setting;
 import io.cleave.server.context.ProcessContext;
+import io.cleave.server.identity.Identities;
 import io.cleave.server.kafka.admin.AdminApis;
 import io.cleave.server.kafka.admin.FirstTable;
 import io.cleave.server.kafka.api.GatewayRoll;
@@ -41,7 +42,9 @@ import io.cleave.server.kafka.group.Surveyor;
 import io.cleave.server.kafka.home.HomeNodes;
 import io.cleave.server.kafka.home.InnerAddresses;
 import io.cleave.server.kafka.home.InnerGatewayFactory;
+import io.cleave.server.kafka.login.ExpiringLogin;
 import io.cleave.server.kafka.login.KafkaPort;
+import io.cleave.server.kafka.login.Logins;
 import io.cleave.server.kafka.memory.AppendGate;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
@@ -132,6 +135,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     private final TransactionApis transactions;
     private final TransactionAdminApi transactionAdmin;
     private final Function<Executor, GroupApis> groupApis;
+    private final Optional<Identities> identities;
     private final Optional<NodeAuthenticator> authenticator;
     private final HomeNodes homes;
     private final NewLeaders newLeaders;
@@ -200,7 +204,9 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         Surveyor surveyor = new Surveyor(directory, lister::list, tables, maxListed, limits.listedNameBytes());
         groupApis = thread -> new GroupApis(groups, shares, relay, directory, surveyor, tables, thread);
         Optional<Keys> keys = context.config().keys();
-        authenticator = keys.map(own -> authenticatorOf(context, own));
+        identities = Identities.of(
+                context.config(), keys, Optional.of(context.config().dataDir()));
+        authenticator = identities.map(own -> authenticatorOf(context, keys.orElseThrow(), own));
         InnerAddresses inner = new InnerAddresses(self, listenOn, tables, context.peers());
         context.peers().on(Directory.class, inner::receive);
         homes = new HomeNodes(
@@ -222,7 +228,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         port = new KafkaPort(
                 limits,
                 budgets,
-                authenticator.map(each -> new KafkaPort.Security(keys.orElseThrow(), each)),
+                authenticator.map(each -> new Logins(each, identities.orElseThrow())),
                 context.audit(),
                 () -> homes.serve(new Dispatcher()));
         detours.on(directory::receive);
@@ -231,9 +237,10 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         context.tables().onChange(table -> controller.tableChanged(table, senders::controllerChanged));
     }
 
-    private static NodeAuthenticator authenticatorOf(ProcessContext context, Keys keys) {
+    private static NodeAuthenticator authenticatorOf(ProcessContext context, Keys keys, Identities identities) {
         NodeAuthenticator authenticator = new NodeAuthenticator(
                 new TokenDirectory(keys, context.tables()::forLogins),
+                identities.vouchers(),
                 context.tables()::refresh,
                 context.peers(),
                 context.audit());
@@ -293,6 +300,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         port.close();
         homes.close();
         authenticator.ifPresent(NodeAuthenticator::close);
+        identities.ifPresent(Identities::close);
         queryThreads.close();
         aheadThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         listingThread.shutdownGracefully(0, 1, TimeUnit.SECONDS);
@@ -363,6 +371,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
             return switch (request.api()) {
                 case PRODUCE -> () -> produce.handle(request, appends);
                 case API_VERSIONS -> () -> greet(request);
+                case SASL_HANDSHAKE, SASL_AUTHENTICATE -> () -> ExpiringLogin.refuse(request);
                 case FETCH -> () -> fetcher.handle(request);
                 case LIST_OFFSETS -> () -> listOffsets.handle(request, thread);
                 case METADATA -> () -> metadata.handle(request, lateRequests, ownerless, thread);

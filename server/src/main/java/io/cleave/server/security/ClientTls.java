@@ -13,14 +13,14 @@ import javax.net.ssl.SSLException;
  * TLS towards a caller who may be anybody. Records without data, such as new keys and new handshakes, cost work and
  * answers that no limit on requests sees, so a caller who sends many of them loses the connection.
  */
-final class ClientTls extends SslHandler {
+public final class ClientTls extends SslHandler {
     /** The handshake's own are among them. One more is allowed for each minute of the connection's life. */
     private static final int MAX_RECORDS_WITHOUT_DATA = 64;
 
     private final long openedAtNanos = System.nanoTime();
     private long recordsWithoutData;
 
-    ClientTls(SSLEngine engine) {
+    public ClientTls(SSLEngine engine) {
         super(engine);
     }
 

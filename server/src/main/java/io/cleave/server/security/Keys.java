@@ -1,5 +1,6 @@
 package io.cleave.server.security;
 
+import io.cleave.common.ClusterCertificate;
 import io.cleave.common.Credentials;
 import io.cleave.core.access.Token;
 import io.cleave.server.util.ConfigException;
@@ -13,6 +14,7 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +25,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.apache.zookeeper.util.PemReader;
 
 /**
@@ -37,6 +40,7 @@ public final class Keys {
     private static final String AMONG_MEMBERS = "TLSv1.3";
 
     private final Path folder;
+    private final CertifiedKey certified;
     private final KeyManagerFactory own;
     private final TrustManagerFactory trust;
     private final SSLContext blocking;
@@ -57,7 +61,10 @@ public final class Keys {
         try {
             KeyStore identity = PemReader.loadKeyStore(
                     identityFile().toFile(), identityFile().toFile(), Optional.empty());
-            ((X509Certificate) identity.getCertificate(identity.aliases().nextElement())).checkValidity();
+            String alias = identity.aliases().nextElement();
+            X509Certificate certificate = (X509Certificate) identity.getCertificate(alias);
+            certificate.checkValidity();
+            certified = new CertifiedKey((PrivateKey) identity.getKey(alias, new char[0]), List.of(certificate));
             own = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
             own.init(identity, new char[0]);
             trust = Credentials.trusting(authorityFile());
@@ -78,6 +85,19 @@ public final class Keys {
     /** The private key and the certificate. */
     public Path identityFile() {
         return folder.resolve(IDENTITY);
+    }
+
+    public CertifiedKey own() {
+        return certified;
+    }
+
+    public X509TrustManager trust() {
+        return (X509TrustManager) trust.getTrustManagers()[0];
+    }
+
+    /** See {@link ClusterCertificate}. */
+    public String requestForOwnCertificate() {
+        return ClusterCertificate.requestFor(certified.chain().get(0).getIssuerX500Principal());
     }
 
     /** Loads TLS now, so that no connection has to wait for that. */

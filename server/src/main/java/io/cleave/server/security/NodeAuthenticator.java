@@ -1,6 +1,7 @@
 package io.cleave.server.security;
 
 import io.cleave.core.Bugs;
+import io.cleave.core.access.Identity;
 import io.cleave.core.access.Quota;
 import io.cleave.core.access.Right;
 import io.cleave.core.access.Token;
@@ -15,15 +16,19 @@ import io.cleave.server.process.FailStop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -36,9 +41,12 @@ public final class NodeAuthenticator implements Authenticator, AutoCloseable {
 
     private static final int LOOKS = 4;
 
-    private record Account(Principal principal, WriteLimiter writes, RateLimiter reads, RateLimiter others) {}
+    /** @param allowed all identities that its connections may have logged in with */
+    private record Account(
+            Principal principal, Set<Identity> allowed, WriteLimiter writes, RateLimiter reads, RateLimiter others) {}
 
     private final TokenDirectory directory;
+    private final Vouchers vouchers;
     private final Runnable refreshTable;
     private final Network network;
     private final AuditLog audit;
@@ -50,7 +58,9 @@ public final class NodeAuthenticator implements Authenticator, AutoCloseable {
 
     private List<Token> tableTokens = List.of();
 
-    public NodeAuthenticator(TokenDirectory directory, Runnable refreshTable, Network network, AuditLog audit) {
+    public NodeAuthenticator(
+            TokenDirectory directory, Vouchers vouchers, Runnable refreshTable, Network network, AuditLog audit) {
+        this.vouchers = vouchers;
         this.directory = directory;
         this.refreshTable = refreshTable;
         this.network = network;
@@ -63,8 +73,40 @@ public final class NodeAuthenticator implements Authenticator, AutoCloseable {
     @Override
     public CompletableFuture<Optional<Principal>> authenticate(String secret) {
         CompletableFuture<Optional<Principal>> verdict = new CompletableFuture<>();
-        post(() -> lookUp(secret, LOOKS, verdict));
+        post(() -> {
+            Optional<List<Identity>> proven = vouchers.read(secret);
+            // A client whose certificate opens nothing goes on to SASL, or is disconnected and tries again.
+            boolean isFinal =
+                    proven.orElse(List.of()).stream().noneMatch(each -> each.kind() == Identity.Kind.CERTIFICATE);
+            lookUp(
+                    () -> proven.map(directory::allowing).orElseGet(() -> directory.find(secret)),
+                    token -> Optional.of(token)
+                            .filter(found -> found.right() == Right.CLIENT)
+                            .map(found -> accountOf(found).principal()),
+                    isFinal ? LOOKS : 1,
+                    verdict);
+        });
         return verdict;
+    }
+
+    @Override
+    public CompletableFuture<Optional<Identity>> scramVerifierOf(String user) {
+        CompletableFuture<Optional<Identity>> verdict = new CompletableFuture<>();
+        post(() ->
+                lookUp(() -> Optional.ofNullable(directory.scramVerifiers().get(user)), Optional::of, LOOKS, verdict));
+        return verdict;
+    }
+
+    @Override
+    public CompletableFuture<List<String>> scramVerifiersFor(String voucher) {
+        return CompletableFuture.supplyAsync(
+                () -> vouchers.read(voucher).isEmpty()
+                        ? List.of()
+                        : directory.scramVerifiers().entrySet().stream()
+                                .map(each ->
+                                        each.getKey() + " " + each.getValue().name())
+                                .toList(),
+                this::post);
     }
 
     /** Without a table, even a token in the file may have been revoked. */
@@ -107,19 +149,22 @@ public final class NodeAuthenticator implements Authenticator, AutoCloseable {
         thread.shutdownNow();
     }
 
-    private void lookUp(String secret, int looksLeft, CompletableFuture<Optional<Principal>> verdict) {
+    private <F, V> void lookUp(
+            Supplier<Optional<F>> search,
+            Function<F, Optional<V>> judge,
+            int looksLeft,
+            CompletableFuture<Optional<V>> verdict) {
         if (verdict.isDone()) {
             return;
         }
         boolean hasTable = canJudge();
-        Optional<Token> token = hasTable ? directory.find(secret) : Optional.empty();
-        if (token.isPresent()) {
-            verdict.complete(token.filter(found -> found.right() == Right.CLIENT)
-                    .map(found -> accountOf(found).principal()));
+        Optional<F> found = hasTable ? search.get() : Optional.empty();
+        if (found.isPresent()) {
+            verdict.complete(found.flatMap(judge));
         } else if (looksLeft > 1) {
             refreshTable.run();
             var unused = thread.schedule(
-                    Bugs.guarded(() -> lookUp(secret, looksLeft - 1, verdict)),
+                    Bugs.guarded(() -> lookUp(search, judge, looksLeft - 1, verdict)),
                     LOOK_AGAIN_AFTER.toMillis(),
                     TimeUnit.MILLISECONDS);
         } else if (hasTable) {
@@ -131,7 +176,9 @@ public final class NodeAuthenticator implements Authenticator, AutoCloseable {
 
     private Account accountOf(Token token) {
         Account known = accounts.get(token.digest());
-        if (known != null && !known.principal().scope().equals(token.scope())) {
+        if (known != null
+                && (!known.principal().scope().equals(token.scope())
+                        || !token.identities().containsAll(known.allowed()))) {
             known.principal().end();
             known = null;
         }
@@ -139,10 +186,12 @@ public final class NodeAuthenticator implements Authenticator, AutoCloseable {
                 ? known
                 : new Account(
                         new Principal(token.name(), token.scope(), audit),
+                        new HashSet<>(),
                         new WriteLimiter(token.name()),
                         new RateLimiter(token.name(), true),
                         new RateLimiter(token.name(), false));
         accounts.put(token.digest(), account);
+        account.allowed().addAll(token.identities());
         applyQuota(account, token.quota());
         return account;
     }
@@ -175,7 +224,7 @@ public final class NodeAuthenticator implements Authenticator, AutoCloseable {
         };
     }
 
-    /** Ends the principals whose tokens have gone or have another scope now. */
+    /** Ends the principals whose tokens have gone, have another scope now, or no longer allow some identity. */
     private void review() {
         if (accounts.isEmpty()) {
             return;

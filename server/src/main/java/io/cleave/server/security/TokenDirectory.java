@@ -1,11 +1,13 @@
 package io.cleave.server.security;
 
+import io.cleave.core.access.Identity;
 import io.cleave.core.access.Token;
 import io.cleave.core.table.Table;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -21,6 +23,25 @@ public record TokenDirectory(Keys keys, Supplier<Table> tables) {
         return withDigest(tables.get().tokens(), digest)
                 .or(() -> inFile)
                 .filter(token -> !token.revoked() && (!token.inFile() || inFile.isPresent()));
+    }
+
+    /** Empty unless exactly one token allows any of them. Reads the file. */
+    Optional<Token> allowing(List<Identity> proven) {
+        Set<Identity> wanted = Set.copyOf(proven);
+        List<Token> found = valid().values().stream()
+                .filter(token -> token.identities().stream().anyMatch(wanted::contains))
+                .toList();
+        return found.size() == 1 ? Optional.of(found.get(0)) : Optional.empty();
+    }
+
+    /** By their tokens' names. Reads the file. */
+    Map<String, Identity> scramVerifiers() {
+        Map<String, Identity> byName = new HashMap<>();
+        valid().values()
+                .forEach(token -> token.identities().stream()
+                        .filter(identity -> identity.kind() == Identity.Kind.SCRAM)
+                        .forEach(verifier -> byName.put(token.name(), verifier)));
+        return byName;
     }
 
     /** By digest, without the revoked ones. Reads the file. */

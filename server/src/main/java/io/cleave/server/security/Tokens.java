@@ -33,6 +33,11 @@ public record Tokens(List<Token> holders) {
         return Secrets.PREFIX + HexFormat.of().formatHex(random);
     }
 
+    /** Whether {@link #newSecret} may have made it. */
+    public static boolean isWellFormed(String secret) {
+        return secret.matches(Secrets.PREFIX + "[0-9a-f]{" + 2 * SECRET_BYTES + "}");
+    }
+
     static Tokens read(Path file) {
         return of(textOf(file), file);
     }

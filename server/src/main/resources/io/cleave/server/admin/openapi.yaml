@@ -594,12 +594,15 @@ components:
         sha256: {type: string, description: "of a long random secret of letters, digits and _ that the caller has made, which makes the request safe to repeat. If it is absent, the server makes the secret"}
         scope: {$ref: "#/components/schemas/ScopeView"}
         quota: {$ref: "#/components/schemas/QuotaView"}
+        allow: {type: array, items: {type: string}, description: "identities that may use the token: oauth:VALUE, certificate:SUBJECT or scram:VERIFIER"}
     TokenLimits:
       type: object
       description: A scope replaces the whole old one.
       properties:
         scope: {$ref: "#/components/schemas/ScopeView"}
         quota: {$ref: "#/components/schemas/QuotaView"}
+        allow: {type: array, items: {type: string}, description: "identities that may use the token: oauth:VALUE, certificate:SUBJECT or scram:VERIFIER"}
+        disallow: {type: array, items: {type: string}, description: "those that no longer may; scram: needs no verifier"}
     TokenView:
       type: object
       properties:
@@ -609,6 +612,7 @@ components:
         quota: {$ref: "#/components/schemas/QuotaView"}
         in_file: {type: boolean, description: "whether the servers' tokens file lists it"}
         revoked: {type: boolean}
+        identities: {type: array, items: {type: string}, description: "those that it allows, without SCRAM's verifier"}
     TokenChangeView:
       type: object
       properties:

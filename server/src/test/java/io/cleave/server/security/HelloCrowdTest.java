@@ -9,7 +9,9 @@ import io.cleave.server.admin.http.HttpCall;
 import io.cleave.server.admin.http.HttpServer;
 import io.cleave.server.admin.http.HttpService;
 import io.cleave.server.audit.AuditLog;
+import io.cleave.server.identity.Identities;
 import io.cleave.server.kafka.login.KafkaPort;
+import io.cleave.server.kafka.login.Logins;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.kafka.wire.ConnectionHandler;
@@ -72,7 +74,8 @@ class HelloCrowdTest implements HttpService, ConnectionHandler {
     @Test
     void atTheKafkaPort() throws Exception {
         Limits limits = new Limits(1, 2048, 1 << 20, 1 << 20, 1 << 20, 1);
-        var security = new KafkaPort.Security(keys, secret -> CompletableFuture.completedFuture(Optional.empty()));
+        var security = new Logins(
+                secret -> CompletableFuture.completedFuture(Optional.empty()), Identities.ofClusterAlone(keys));
         try (KafkaPort port = new KafkaPort(limits, MemoryPools.of(limits), Optional.of(security), () -> {
             noteThread();
             return this;

@@ -1,9 +1,14 @@
 package io.cleave.client.internal.net;
 
+import io.cleave.common.ClusterCertificate;
 import io.cleave.common.Credentials;
 import io.cleave.common.Tags;
 import io.cleave.core.ring.Address;
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolConfig.Protocol;
+import io.netty.handler.ssl.ApplicationProtocolConfig.SelectedListenerFailureBehavior;
+import io.netty.handler.ssl.ApplicationProtocolConfig.SelectorFailureBehavior;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -13,6 +18,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
@@ -75,9 +82,18 @@ public final class Login {
     }
 
     private static SslContext trusting(Credentials credentials) {
+        TrustManagerFactory trust = Credentials.trusting(credentials.authority());
+        ApplicationProtocolConfig request = ClusterCertificate.requestOf((X509TrustManager) trust.getTrustManagers()[0])
+                .map(name -> new ApplicationProtocolConfig(
+                        Protocol.ALPN,
+                        SelectorFailureBehavior.NO_ADVERTISE,
+                        SelectedListenerFailureBehavior.ACCEPT,
+                        name))
+                .orElse(ApplicationProtocolConfig.DISABLED);
         try {
             return SslContextBuilder.forClient()
-                    .trustManager(Credentials.trusting(credentials.authority()))
+                    .trustManager(trust)
+                    .applicationProtocolConfig(request)
                     .endpointIdentificationAlgorithm("HTTPS")
                     .build();
         } catch (SSLException e) {

@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator.admin;
 
+import io.cleave.core.access.IdentityEdit;
 import io.cleave.core.access.Token;
 import io.cleave.core.coordinator.request.Basis;
 import io.cleave.core.coordinator.request.OperatorRequest;
@@ -57,6 +58,9 @@ record Subjects(List<String> set, List<String> assumed) {
             addIfGiven(limit.writeBytesPerSecond(), token + "/write", given);
             addIfGiven(limit.readBytesPerSecond(), token + "/read", given);
             addIfGiven(limit.topics(), token + "/topics", given);
+            if (!limit.identities().equals(IdentityEdit.NONE)) {
+                given.add(token + "/identities");
+            }
             return new Subjects(List.copyOf(given), List.of(token));
         }
         throw new IllegalArgumentException("nothing orders " + request.getClass());

@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator.admin;
 
+import io.cleave.core.access.Identity;
 import io.cleave.core.access.Quota;
 import io.cleave.core.access.Right;
 import io.cleave.core.access.Token;
@@ -10,7 +11,9 @@ import io.cleave.core.coordinator.state.CommitDraft;
 import io.cleave.core.listing.ListQuery;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.table.Change;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Table;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -21,6 +24,7 @@ final class TokenChanges {
     private static final int MAX_TOKENS = 4096;
 
     private static final int MAX_PREFIXES = 16;
+    private static final int MAX_IDENTITIES = 16;
     private static final long MIN_BYTES_PER_SECOND = 1024;
     private static final long MAX_BYTES_PER_SECOND = 1L << 40;
 
@@ -75,6 +79,7 @@ final class TokenChanges {
         }
         if (!wanted.revoked()) {
             check(wanted);
+            checkIdentities(wanted, table);
         }
         if (known == null && !wanted.revoked()) {
             checkRoomFor(wanted, table);
@@ -107,6 +112,30 @@ final class TokenChanges {
         }
     }
 
+    private static void checkIdentities(Token token, Table table) {
+        List<Identity> identities = token.identities();
+        if (identities.isEmpty()) {
+            return;
+        }
+        if (token.right() != Right.CLIENT
+                || identities.size() > MAX_IDENTITIES
+                || !identities.stream().allMatch(Identity::isLegal)) {
+            throw RefusedException.invalid(
+                    "only a client token allows identities: up to %d, each of 1 to %d printable characters"
+                            .formatted(MAX_IDENTITIES, Identity.MAX_NAME_LENGTH));
+        }
+        if (table.formatLevel() < FormatLevel.EIGHTH) {
+            throw RefusedException.conflict(
+                    "identities need format level 8; upgrade every process, and then run 'cleave format raise 8'");
+        }
+        for (Token other : table.tokens()) {
+            if (!other.digest().equals(token.digest()) && !Collections.disjoint(other.identities(), identities)) {
+                throw RefusedException.conflict(
+                        "the token '%s' allows one of those identities already".formatted(other.name()));
+            }
+        }
+    }
+
     private static boolean isRate(long bytesPerSecond) {
         return bytesPerSecond == Quota.UNLIMITED
                 || (bytesPerSecond >= MIN_BYTES_PER_SECOND && bytesPerSecond <= MAX_BYTES_PER_SECOND);
@@ -134,6 +163,7 @@ final class TokenChanges {
                 ? " (scope: %s. Quota: %s)"
                         .formatted(token.scope().describe(), token.quota().describe())
                 : "";
-        return subject + (isNew ? " is added" : " is changed") + limits;
+        String users = token.identities().isEmpty() ? "" : ", and allows " + token.identities();
+        return subject + (isNew ? " is added" : " is changed") + limits + users;
     }
 }

@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator.request;
 
+import io.cleave.core.access.IdentityEdit;
 import io.cleave.core.access.Quota;
 import io.cleave.core.access.Scope;
 import io.cleave.core.access.Token;
@@ -116,7 +117,7 @@ public sealed interface OperatorRequest {
     record AddToken(Token token, String who) implements OperatorRequest {}
 
     /**
-     * Changes a token's scope, some of its quotas or both. What is null stays as it is.
+     * Changes a token's scope, some of its quotas, or who may use it. What is null stays as it is.
      *
      * @param token as the caller found it, which counts only if the table doesn't list it
      */
@@ -126,16 +127,18 @@ public sealed interface OperatorRequest {
             @Nullable Long writeBytesPerSecond,
             @Nullable Long readBytesPerSecond,
             @Nullable Long topics,
+            IdentityEdit identities,
             String who)
             implements OperatorRequest {
         public Token applyTo(Token current) {
             Quota quota = current.quota();
-            return current.limitedTo(
-                    Objects.requireNonNullElse(scope, current.scope()),
-                    new Quota(
-                            Objects.requireNonNullElse(writeBytesPerSecond, quota.writeBytesPerSecond()),
-                            Objects.requireNonNullElse(readBytesPerSecond, quota.readBytesPerSecond()),
-                            Objects.requireNonNullElse(topics, quota.topics())));
+            return current.with(identities)
+                    .limitedTo(
+                            Objects.requireNonNullElse(scope, current.scope()),
+                            new Quota(
+                                    Objects.requireNonNullElse(writeBytesPerSecond, quota.writeBytesPerSecond()),
+                                    Objects.requireNonNullElse(readBytesPerSecond, quota.readBytesPerSecond()),
+                                    Objects.requireNonNullElse(topics, quota.topics())));
         }
     }
 

@@ -7,9 +7,17 @@ import org.apache.kafka.common.protocol.ApiKeys;
 
 /** What a connection has shown of its client. The I/O thread takes the notes, and any thread may ask {@link Client}. */
 public final class ClientKind {
-    /** What a client's ApiVersions has shown before its login. */
-    public record Greeted(String software, String release, boolean inOldestVersion) {
-        public static final Greeted NOT_AT_ALL = new Greeted("", "", false);
+    /**
+     * What a client's ApiVersions has shown before its login.
+     *
+     * @param challenges how many further SaslAuthenticate requests its mechanism took
+     */
+    public record Greeted(String software, String release, boolean inOldestVersion, int challenges) {
+        public static final Greeted NOT_AT_ALL = new Greeted("", "", false, 0);
+
+        public Greeted afterAChallenge() {
+            return new Greeted(software, release, inOldestVersion, challenges + 1);
+        }
     }
 
     /** ApiVersions, SaslHandshake and SaslAuthenticate. */
@@ -73,8 +81,8 @@ public final class ClientKind {
 
     public void noteLogin(Greeted greeted) {
         hasOldestGreeting = greeted.inOldestVersion;
-        firstCorrelationId += REQUESTS_OF_A_LOGIN;
-        firstIdWithoutGreeting += REQUESTS_OF_A_LOGIN - 1;
+        firstCorrelationId += REQUESTS_OF_A_LOGIN + greeted.challenges;
+        firstIdWithoutGreeting += REQUESTS_OF_A_LOGIN + greeted.challenges - 1;
     }
 
     /** For questions that no particular request bears on. */

@@ -3,6 +3,7 @@ package io.cleave.server.kafka.login;
 import io.cleave.core.protocol.TurnedAway;
 import io.cleave.core.ring.Address;
 import io.cleave.server.audit.AuditLog;
+import io.cleave.server.kafka.clients.ClientKind.Greeted;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.kafka.wire.Connection;
@@ -12,8 +13,6 @@ import io.cleave.server.kafka.wire.SlicedWrites;
 import io.cleave.server.metrics.Metric;
 import io.cleave.server.metrics.Samples;
 import io.cleave.server.net.PendingChannels;
-import io.cleave.server.security.Authenticator;
-import io.cleave.server.security.Keys;
 import io.cleave.server.security.Principal;
 import io.cleave.server.util.IntervalLimiter;
 import io.netty.bootstrap.ServerBootstrap;
@@ -25,7 +24,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.time.Duration;
 import java.util.Optional;
@@ -41,7 +39,7 @@ public final class KafkaPort implements AutoCloseable {
 
     private final Limits limits;
     private final MemoryPools budgets;
-    private final Optional<Security> security;
+    private final Optional<Logins> security;
     private final AuditLog audit;
     private final Supplier<ConnectionHandler> conversations;
     private final EventLoopGroup threads;
@@ -52,25 +50,19 @@ public final class KafkaPort implements AutoCloseable {
 
     private volatile long reportedUntilNanos = System.nanoTime();
 
-    public record Security(Keys keys, Authenticator authenticator) {}
-
     public KafkaPort(
-            Limits limits,
-            MemoryPools budgets,
-            Optional<Security> security,
-            Supplier<ConnectionHandler> conversations) {
+            Limits limits, MemoryPools budgets, Optional<Logins> security, Supplier<ConnectionHandler> conversations) {
         this(limits, budgets, security, AuditLog.NONE, conversations);
     }
 
     public KafkaPort(
             Limits limits,
             MemoryPools budgets,
-            Optional<Security> security,
+            Optional<Logins> security,
             AuditLog audit,
             Supplier<ConnectionHandler> conversations) {
         this.security = security;
         this.audit = audit;
-        security.ifPresent(own -> own.keys().prepare(Keys.Side.SERVING_CLIENTS));
         this.limits = limits;
         this.budgets = budgets;
         this.conversations = conversations;
@@ -135,22 +127,24 @@ public final class KafkaPort implements AutoCloseable {
         // A conversation must begin before the client gets any answer, even the authenticator's.
         ConnectionHandler handler = conversations.get();
         if (security.isEmpty()) {
-            admit(channel, handler, Principal.anonymous(audit));
+            admit(channel, handler, Principal.anonymous(audit), Optional.empty());
         } else {
-            SslHandler tls = security.get().keys().handler(Keys.Side.SERVING_CLIENTS, channel.alloc());
-            unauthenticated.beginTls(channel, tls);
+            Logins logins = security.get();
+            unauthenticated.beginTls(channel, logins.identities().newTls(channel.alloc()));
             channel.pipeline()
-                    .addLast(new SaslAuthenticator(
-                            security.get().authenticator(), audit, handler::awaitsItsLogin, (token, principal) -> {
-                                handler.authenticated(token);
-                                admit(channel, handler, principal);
-                            }));
+                    .addLast(new SaslAuthenticator(logins, audit, handler::awaitsItsLogin, (entry, greeted) -> {
+                        handler.authenticated(entry.secret());
+                        ConnectionHandler watched = entry.proof()
+                                .<ConnectionHandler>map(proof -> new ExpiringLogin(channel, handler, logins, proof))
+                                .orElse(handler);
+                        admit(channel, watched, entry.principal(), greeted);
+                    }));
             unauthenticated.accepted(channel);
         }
     }
 
     /** Only now does the connection count against the clients' limit, so callers without a token can't use that up. */
-    private void admit(Channel channel, ConnectionHandler handler, Principal principal) {
+    private void admit(Channel channel, ConnectionHandler handler, Principal principal, Optional<Greeted> bySasl) {
         unauthenticated.remove(channel);
         channel.closeFuture().addListener(closed -> connections.decrementAndGet());
         int free = limits.connections() - connections.incrementAndGet();
@@ -164,10 +158,7 @@ public final class KafkaPort implements AutoCloseable {
             Connection connection = new Connection(channel, limits, budgets, handler, principal);
             channel.pipeline()
                     .addLast(new SlicedWrites())
-                    .addLast(
-                            security.isPresent()
-                                    ? connection.afterLogin(SaslAuthenticator.greetingOf(channel))
-                                    : connection);
+                    .addLast(bySasl.map(connection::afterLogin).orElse(connection));
         }
     }
 

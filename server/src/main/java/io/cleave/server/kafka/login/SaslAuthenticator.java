@@ -10,21 +10,20 @@ import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.BoundedReader;
 import io.cleave.server.kafka.wire.Connection;
 import io.cleave.server.kafka.wire.Responses;
-import io.cleave.server.net.PendingChannels;
-import io.cleave.server.security.Authenticator;
 import io.cleave.server.security.Principal;
 import io.cleave.server.util.IntervalLimiter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.channel.Channel;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.util.AttributeKey;
+import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -32,9 +31,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
-import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
@@ -44,74 +43,90 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.types.RawTaggedField;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stands in for a {@link Connection} until the client has shown a token by SASL PLAIN, and then leaves the pipeline. A
- * stranger gets a few small requests, and none of the node's budgets.
+ * Stands in for a {@link Connection} until the client has logged in, by its certificate or else by SASL, and then leaves the
+ * pipeline. A stranger gets a few small requests, and none of the node's budgets.
  */
 public final class SaslAuthenticator extends ByteToMessageDecoder {
     private static final Logger LOG = LoggerFactory.getLogger(SaslAuthenticator.class);
     private static final IntervalLimiter COMPLAINTS = new IntervalLimiter(Duration.ofSeconds(10));
-    private static final AttributeKey<Greeted> GREETED = AttributeKey.valueOf("client greeting");
-    private static final String PLAIN = "PLAIN";
     private static final int MAX_REQUEST_BYTES = 4096;
     private static final int MAX_REQUESTS = 5;
-    private static final short NEWEST_HANDSHAKE = 1;
-    private static final short NEWEST_AUTHENTICATE = 2;
 
     private enum State {
+        /** Nothing has come since the TLS handshake. */
+        UNSEEN,
+        /** The socket isn't read meanwhile, since the client takes itself to be logged in. */
+        CHECKING_CERTIFICATE,
         NEW,
         MECHANISM_AGREED,
-        /** After a handshake of version 0, the proof comes as a frame without a header. */
+        /** After a handshake of version 0, the mechanism's messages come as frames without a header. */
         BARE_PROOF_NEXT,
         AWAITING_VERDICT,
         DONE
     }
 
-    private final Authenticator authenticator;
+    private final Logins logins;
     private final AuditLog audit;
     private final Runnable awaitsItsLogin;
-    private final BiConsumer<String, Principal> authenticated;
-    private State state = State.NEW;
+    private final BiConsumer<Entry, Optional<Greeted>> authenticated;
+    private State state = State.UNSEEN;
     private int requests;
+    private @Nullable Exchange exchange;
+    private Greeted greeted = Greeted.NOT_AT_ALL;
+    private Optional<String> whyNotItsCertificate = Optional.empty();
 
-    /** @param authenticated is given the client's token */
+    /** @param authenticated is also told how the client greeted, if it logged in by SASL. Most don't greet again. */
     public SaslAuthenticator(
-            Authenticator authenticator,
+            Logins logins,
             AuditLog audit,
             Runnable awaitsItsLogin,
-            BiConsumer<String, Principal> authenticated) {
+            BiConsumer<Entry, Optional<Greeted>> authenticated) {
         this.awaitsItsLogin = awaitsItsLogin;
-        this.authenticator = authenticator;
+        this.logins = logins;
         this.audit = audit;
         this.authenticated = authenticated;
     }
 
-    /** How the client greeted before it showed its token. Most don't greet again. */
-    public static Greeted greetingOf(Channel channel) {
-        return Objects.requireNonNullElse(channel.attr(GREETED).get(), Greeted.NOT_AT_ALL);
+    public Greeted greeting() {
+        return greeted;
     }
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+        if (state == State.UNSEEN) {
+            state = State.NEW;
+            certificatesOf(context).ifPresent(chain -> checkCertificate(context, chain));
+        }
         if (state == State.DONE || !context.channel().isActive()) {
             in.skipBytes(in.readableBytes());
         } else if (state == State.AWAITING_VERDICT) {
             if (in.readableBytes() > MAX_REQUEST_BYTES) {
                 refuse(context, "it sent too much before its token was accepted");
             }
-        } else if (in.readableBytes() >= Integer.BYTES) {
+        } else if (state != State.CHECKING_CERTIFICATE && in.readableBytes() >= Integer.BYTES) {
             int length = in.getInt(in.readerIndex());
-            if (length < 0 || length > MAX_REQUEST_BYTES || requests >= MAX_REQUESTS) {
-                refuse(context, "it asked too much before showing a token");
+            int limit = state == State.NEW ? MAX_REQUEST_BYTES : Logins.MAX_MESSAGE_BYTES;
+            if (length < 0 || length > limit || requests >= MAX_REQUESTS) {
+                refuseAsStranger(context, "it asked too much before showing a token");
             } else if (in.readableBytes() >= Integer.BYTES + length) {
                 requests++;
                 receive(
                         context,
                         ByteBufUtil.getBytes(in.skipBytes(Integer.BYTES).readSlice(length)));
             }
+        }
+    }
+
+    /** The decoder would ask for more. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+        if (state != State.CHECKING_CERTIFICATE) {
+            super.channelReadComplete(context);
         }
     }
 
@@ -128,13 +143,46 @@ public final class SaslAuthenticator extends ByteToMessageDecoder {
         refuse(context, root.getClass().getSimpleName() + "; this port takes SASL_SSL only");
     }
 
+    private static Optional<X509Certificate[]> certificatesOf(ChannelHandlerContext context) {
+        SslHandler tls = context.pipeline().get(SslHandler.class);
+        if (tls == null || !tls.engine().getWantClientAuth()) {
+            return Optional.empty();
+        }
+        try {
+            return Optional.of((X509Certificate[]) tls.engine().getSession().getPeerCertificates());
+        } catch (SSLPeerUnverifiedException hasNone) {
+            return Optional.empty();
+        }
+    }
+
+    /** One that opens nothing is passed over, since many programs show theirs to every server. */
+    private void checkCertificate(ChannelHandlerContext context, X509Certificate[] chain) {
+        state = State.CHECKING_CERTIFICATE;
+        context.channel().config().setAutoRead(false);
+        await(
+                context,
+                logins.byCertificate(chain, context.channel()),
+                entry -> {
+                    context.channel().config().setAutoRead(true);
+                    admit(context, entry, Optional.empty());
+                },
+                why -> {
+                    context.channel().config().setAutoRead(true);
+                    whyNotItsCertificate = Optional.of(why);
+                    goOn(context, State.NEW);
+                });
+    }
+
     private void receive(ChannelHandlerContext context, byte[] bytes) {
         if (state == State.BARE_PROOF_NEXT) {
-            verify(context, bytes, principal -> {
-                if (principal.isPresent()) {
-                    context.writeAndFlush(context.alloc().buffer().writeInt(0));
-                }
-            });
+            verify(
+                    context,
+                    bytes,
+                    step -> context.writeAndFlush(context.alloc()
+                            .buffer()
+                            .writeInt(step.reply().length)
+                            .writeBytes(step.reply())),
+                    why -> {});
             return;
         }
         ByteBuffer frame = ByteBuffer.wrap(bytes);
@@ -149,16 +197,12 @@ public final class SaslAuthenticator extends ByteToMessageDecoder {
         } else if (api == ApiKeys.SASL_AUTHENTICATE && state == State.MECHANISM_AGREED) {
             check(context, header, new SaslAuthenticateRequestData(reader, version));
         } else {
-            refuse(context, "it sent " + api.name + " before showing a token");
+            refuseAsStranger(context, "it sent " + api.name + " before showing a token");
         }
     }
 
     private void answerWithVersions(ChannelHandlerContext context, RequestHeaderData header, BoundedReader body) {
         ApiVersionsResponseData versions = Api.advertised();
-        versions.apiKeys()
-                .add(new ApiVersion().setApiKey(ApiKeys.SASL_HANDSHAKE.id).setMaxVersion(NEWEST_HANDSHAKE));
-        versions.apiKeys()
-                .add(new ApiVersion().setApiKey(ApiKeys.SASL_AUTHENTICATE.id).setMaxVersion(NEWEST_AUTHENTICATE));
         if (!Api.API_VERSIONS.speaks(header.requestApiVersion())) {
             versions.setErrorCode(Errors.UNSUPPORTED_VERSION.code());
             header.setRequestApiVersion((short) 0);
@@ -166,25 +210,50 @@ public final class SaslAuthenticator extends ByteToMessageDecoder {
             return;
         }
         ApiVersionsRequestData asked = new ApiVersionsRequestData(body, header.requestApiVersion());
-        context.channel()
-                .attr(GREETED)
-                .set(new Greeted(
-                        asked.clientSoftwareName(), asked.clientSoftwareVersion(), header.requestApiVersion() == 0));
-        if (asked.unknownTaggedFields().stream().anyMatch(field -> field.tag() == Tags.REVOKED_TOKENS)) {
-            byte[] digests = String.join("\n", authenticator.revokedDigests()).getBytes(StandardCharsets.UTF_8);
-            versions.unknownTaggedFields().add(new RawTaggedField(Tags.REVOKED_TOKENS, digests));
+        greeted = new Greeted(
+                asked.clientSoftwareName(), asked.clientSoftwareVersion(), header.requestApiVersion() == 0, 0);
+        if (tagIn(asked, Tags.REVOKED_TOKENS).isPresent()) {
+            addLines(versions, Tags.REVOKED_TOKENS, logins.authenticator().revokedDigests());
         }
-        answer(context, header, versions);
+        Optional<byte[]> voucher = tagIn(asked, Tags.SCRAM_VERIFIERS);
+        if (voucher.isEmpty() || !logins.authenticator().canJudge()) {
+            answer(context, header, versions);
+            return;
+        }
+        State before = state;
+        state = State.AWAITING_VERDICT;
+        await(
+                context,
+                logins.authenticator().scramVerifiersFor(new String(voucher.get(), StandardCharsets.UTF_8)),
+                lines -> {
+                    addLines(versions, Tags.SCRAM_VERIFIERS, lines);
+                    answer(context, header, versions);
+                    goOn(context, before);
+                },
+                why -> refuse(context, why));
+    }
+
+    private static Optional<byte[]> tagIn(ApiMessage request, int tag) {
+        return request.unknownTaggedFields().stream()
+                .filter(field -> field.tag() == tag)
+                .map(RawTaggedField::data)
+                .findFirst();
+    }
+
+    private static void addLines(ApiMessage response, int tag, List<String> lines) {
+        response.unknownTaggedFields()
+                .add(new RawTaggedField(tag, String.join("\n", lines).getBytes(StandardCharsets.UTF_8)));
     }
 
     private void agree(ChannelHandlerContext context, RequestHeaderData header, String mechanism) {
-        if (!authenticator.canJudge()) {
+        if (!logins.canJudge(mechanism)) {
             state = State.DONE;
             context.close();
             return;
         }
-        SaslHandshakeResponseData response = new SaslHandshakeResponseData().setMechanisms(List.of(PLAIN));
-        if (mechanism.equals(PLAIN)) {
+        SaslHandshakeResponseData response = new SaslHandshakeResponseData().setMechanisms(logins.mechanisms());
+        if (response.mechanisms().contains(mechanism)) {
+            exchange = logins.begin(mechanism, context.channel());
             state = header.requestApiVersion() == 0 ? State.BARE_PROOF_NEXT : State.MECHANISM_AGREED;
         } else {
             response.setErrorCode(Errors.UNSUPPORTED_SASL_MECHANISM.code());
@@ -193,54 +262,95 @@ public final class SaslAuthenticator extends ByteToMessageDecoder {
     }
 
     private void check(ChannelHandlerContext context, RequestHeaderData header, SaslAuthenticateRequestData request) {
-        verify(context, request.authBytes(), principal -> {
-            SaslAuthenticateResponseData response = new SaslAuthenticateResponseData();
-            if (principal.isEmpty()) {
-                response.setErrorCode(Errors.SASL_AUTHENTICATION_FAILED.code())
-                        .setErrorMessage("the password is not a client token of this cluster");
-            } else if (request.unknownTaggedFields().stream().anyMatch(field -> field.tag() == Tags.SCOPE_DIGEST)) {
-                response.unknownTaggedFields().add(digestOf(principal.get().scope()));
-            }
-            answer(context, header, response);
-        });
+        SaslAuthenticateResponseData response = new SaslAuthenticateResponseData();
+        verify(
+                context,
+                request.authBytes(),
+                step -> {
+                    step.entry()
+                            .flatMap(Entry::proof)
+                            .ifPresent(proof -> response.setSessionLifetimeMs(Math.max(1, proof.millisLeft())));
+                    step.entry()
+                            .filter(entry -> tagIn(request, Tags.SCOPE_DIGEST).isPresent())
+                            .ifPresent(entry -> response.unknownTaggedFields()
+                                    .add(digestOf(entry.principal().scope())));
+                    answer(context, header, response.setAuthBytes(step.reply()));
+                },
+                why -> answer(
+                        context,
+                        header,
+                        response.setErrorCode(Errors.SASL_AUTHENTICATION_FAILED.code())
+                                .setErrorMessage(why)));
     }
 
     private static RawTaggedField digestOf(Scope scope) {
         return new RawTaggedField(Tags.SCOPE_DIGEST, Principal.digestOf(scope).asBytes());
     }
 
-    /** PLAIN sends two names and a password, with zeros between. The token says who calls, so the names don't count. */
-    private void verify(ChannelHandlerContext context, byte[] plain, Consumer<Optional<Principal>> tellClient) {
+    private void verify(
+            ChannelHandlerContext context, byte[] message, Consumer<Exchange.Step> tell, Consumer<String> tellWhyNot) {
+        State before = state;
         state = State.AWAITING_VERDICT;
-        String[] parts = new String(plain, StandardCharsets.UTF_8).split("\0", -1);
-        CompletableFuture<Optional<Principal>> verdict = parts.length == 3
-                ? authenticator.authenticate(parts[2], PendingChannels.sourceOf(context.channel()))
-                : CompletableFuture.completedFuture(Optional.empty());
-        context.channel().closeFuture().addListener(closed -> verdict.cancel(false));
-        var unused = verdict.whenCompleteAsync(
-                Bugs.guarded((principal, failure) -> {
-                    if (failure != null
-                            || state == State.DONE
-                            || !context.channel().isActive()) {
-                        context.close();
+        await(
+                context,
+                Objects.requireNonNull(exchange).next(message),
+                step -> {
+                    if (step.entry().isEmpty()) {
+                        greeted = greeted.afterAChallenge();
+                        tell.accept(step);
+                        goOn(context, before);
                         return;
                     }
                     if (actualReadableBytes() == 0) {
                         awaitsItsLogin.run();
                     }
-                    tellClient.accept(principal);
-                    if (principal.isPresent()) {
-                        authenticated.accept(parts[2], principal.get());
-                        context.pipeline().remove(this);
+                    tell.accept(step);
+                    admit(context, step.entry().get(), Optional.of(greeted));
+                },
+                why -> {
+                    tellWhyNot.accept(why);
+                    auditRefusal(context, why);
+                    refuse(context, why);
+                });
+    }
+
+    /** If there is no telling, the connection is merely closed. */
+    private <T> void await(
+            ChannelHandlerContext context, CompletableFuture<T> verdict, Consumer<T> then, Consumer<String> ifRefused) {
+        var unused = verdict.whenCompleteAsync(
+                Bugs.guarded((result, failure) -> {
+                    if (state == State.DONE || !context.channel().isActive()) {
+                        context.close();
+                    } else if (failure == null) {
+                        then.accept(result);
                     } else {
-                        auditRefusal(context);
-                        refuse(context, "its token is not a client's");
+                        Logins.refusalIn(failure).ifPresentOrElse(ifRefused, context::close);
                     }
                 }),
                 context.executor());
     }
 
-    private void auditRefusal(ChannelHandlerContext context) {
+    private void admit(ChannelHandlerContext context, Entry entry, Optional<Greeted> bySasl) {
+        authenticated.accept(entry, bySasl);
+        context.pipeline().remove(this);
+    }
+
+    /** With what has come meanwhile. */
+    private void goOn(ChannelHandlerContext context, State next) {
+        state = next;
+        try {
+            channelRead(context, Unpooled.EMPTY_BUFFER);
+        } catch (Exception e) {
+            exceptionCaught(context, e);
+        }
+    }
+
+    private void refuseAsStranger(ChannelHandlerContext context, String why) {
+        whyNotItsCertificate.ifPresent(reason -> auditRefusal(context, reason));
+        refuse(context, whyNotItsCertificate.orElse(why));
+    }
+
+    private void auditRefusal(ChannelHandlerContext context, String why) {
         String from =
                 context.channel().remoteAddress() instanceof InetSocketAddress remote ? remote.getHostString() : "";
         audit.record(new AuditEvent(
@@ -248,7 +358,7 @@ public final class SaslAuthenticator extends ByteToMessageDecoder {
                 AuditLog.ANONYMOUS,
                 from,
                 ApiKeys.SASL_AUTHENTICATE.name,
-                "",
+                why,
                 Errors.SASL_AUTHENTICATION_FAILED.name()));
     }
 
