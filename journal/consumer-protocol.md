@@ -30,14 +30,31 @@ Its members take up to 2 s over an assignment and send heartbeats meanwhile, and
 
 The second is a clock deciding whether. The other choice was to wait for the rebalance's timeout and then remove a healthy member, since Java's consumer can't find a topic that it has left and never confirms it.
 
-## What the switch waits for
+## Before it was turned on
 
-`Api.HAS_CONSUMER_PROTOCOL` stays off until these are done. Until then no example of its bytes is recorded in `formats/`, and they may change.
+The simulation passed seeds 1,000 to 1,999 and the usual 200 with the hand-over that continues logs. Eleven safeguards were then taken out in turn, under that hand-over:
 
-- Somebody who didn't write it must try to break it on real processes, under load and faults, with security on.
-- While nodes of dd0c27e may run beside it, a gateway must refuse both requests itself if the group's node doesn't know them. Such a node hangs up, and Java's admin client asks for this description of every group, so an upgrade would break its describing of classic groups.
-- Its safeguards must be taken out in turn, to see that the simulation notices. That has passed 320 seeds since its last finding, and not yet a thousand.
-- `TenantsIT` must run with it on. Its cases are written, and are skipped until then. No real client has yet used a static member, `range`, an unlisted family's pattern, or librdkafka's description.
-- A script must compare its answers with Kafka's in the oracle.
-- A large group must be timed through a split, and so must the lists for patterns among millions of topics. Each is a scan by every owner, and no quota counts it. The limit of 25,000 topics is calculated; a test has assigned 30,000 without offsets.
-- The manual's pages on groups and on the protocol, and the README's limit, must be rewritten.
+| without | seeds that failed | a unit test failed |
+| --- | --- | --- |
+| an offered partition stays | 3 of 200 | yes |
+| a revoked one waits for its release | 12 of 25 | yes |
+| only the latest epoch moves partitions | 11 of 121 | yes |
+| an old epoch commits only what it has held since | 12 of 15 | yes |
+| a rejoin turns taken partitions into offered ones | 1 of 200 | no |
+| late joins and leaves are ordered | 10 of 78 | no |
+| 15 s to begin | 2 of 200 | yes |
+| a silent holder is asked | none | yes |
+| a revocation raises the epoch | none | yes |
+| only the latest survey counts | none | no, so one was written |
+| a live static member can't be replaced | none | yes |
+
+`ConsumerProtocolScript` put 27 questions to Kafka 4.4 and to Cleave, before and after a split and a kill. The only difference was that Kafka refuses a member's commit in version 8.
+
+A node of dd0c27e hangs up on both requests, and Java's admin client asks for the new description of every group. The table's level would have told a gateway, but a gateway has no table.
+So a connection keeps which requests its node offered, and the gateway answers in its place.
+
+## What is open
+
+- Each move gives every member a new 45 s, as in the classic protocol. A group that moved more often than that would never lose a dead member. Storing that a member is overdue would mend both.
+- A list for a pattern is a scan by every owner. A node makes one at a time and rests as long as it took, but no quota counts it, since a pause would hold up heartbeats.
+- The limit of 25,000 topics is calculated; a test has assigned 30,000 without offsets.

@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -191,6 +192,20 @@ class ConsumerProtocolTest {
         assertThat(settled(member).assignment).isEqualTo(Map.of(anew.id(), List.of(0)));
         topics.clear();
         assertThat(settled(member).assignment).isEmpty();
+    }
+
+    @Test
+    void theFindingsOfAnEarlierSurveyTakeNoTopicAway() {
+        Member member = settled(new Member("member", ""));
+        pass(10_000);
+        Survey slow =
+                Objects.requireNonNull(ask(member.request(member.epoch, null)).survey());
+        pass(31_000);
+        assertThat(ask(member.request(member.epoch, null)).survey()).isNotNull();
+
+        ask(new Survey.Findings(ID, slow.ticket(), Map.of(), Set.of("t"), Map.of(), Set.of()));
+
+        assertThat(coordinator.group().state()).isEqualTo(GroupState.STABLE);
     }
 
     @Test

@@ -16,7 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One gateway's folder: its command line and its log. */
+/** One gateway's folder: its command line, its log, and any {@code identities.properties} that a test has put there. */
 record GatewayFolder(Path path) {
     private static final int MAX_BOOTSTRAP = 16;
 
@@ -41,6 +41,10 @@ record GatewayFolder(Path path) {
         if (keys != null) {
             Path own = keys.gatewayFolder("127.0.0.1");
             arguments.add("\"--security-dir=" + (Files.exists(own) ? own : keys.addGateway("127.0.0.1")) + "\"");
+        }
+        Path identities = path.toAbsolutePath().resolve("identities.properties");
+        if (Files.exists(identities)) {
+            arguments.add("\"--identities=" + identities + "\"");
         }
         Path file = Folders.create(path).toAbsolutePath().resolve("arguments");
         try {

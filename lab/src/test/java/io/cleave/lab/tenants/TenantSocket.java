@@ -10,8 +10,15 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.Optional;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -20,17 +27,66 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.zookeeper.util.PemReader;
+import org.jspecify.annotations.Nullable;
 
 /** A connection that has logged in, sends whatever it is told to, and ignores throttle times. */
 final class TenantSocket implements AutoCloseable {
     private final Address address;
-    private final Credentials credentials;
+    private final Opening opening;
     private Socket socket = new Socket();
 
+    private interface Opening {
+        void open(TenantSocket tenant) throws IOException, GeneralSecurityException;
+    }
+
     TenantSocket(Address address, Credentials credentials) throws IOException, GeneralSecurityException {
+        this(address, tenant -> {
+            tenant.socket = secured(address, address.host(), credentials.authority(), null);
+            tenant.logIn("PLAIN", "\0test\0" + credentials.token());
+        });
+    }
+
+    private TenantSocket(Address address, Opening opening) throws IOException, GeneralSecurityException {
         this.address = address;
-        this.credentials = credentials;
+        this.opening = opening;
         connect();
+    }
+
+    static TenantSocket byOAuth(Address address, Path authority, String token)
+            throws IOException, GeneralSecurityException {
+        return new TenantSocket(address, tenant -> {
+            tenant.socket = secured(address, address.host(), authority, null);
+            tenant.logInByOAuth(token);
+        });
+    }
+
+    static TenantSocket byCertificate(Address address, Company company, String name)
+            throws IOException, GeneralSecurityException {
+        KeyManagerFactory own = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+        own.init(
+                PemReader.loadKeyStore(
+                        company.certificate(name).toFile(), company.key(name).toFile(), Optional.empty()),
+                new char[0]);
+        return new TenantSocket(address, tenant -> {
+            tenant.socket = secured(address, address.host(), company.authority(), own.getKeyManagers());
+            tenant.call(new MetadataRequestData(), 12);
+        });
+    }
+
+    /** @param name which the server's certificate must cover */
+    static SSLSocket secured(Address address, String name, Path authority, KeyManager @Nullable [] own)
+            throws IOException, GeneralSecurityException {
+        SSLContext tls = SSLContext.getInstance("TLS");
+        tls.init(own, Credentials.trusting(authority).getTrustManagers(), null);
+        Socket plain = new Socket(address.host(), address.port());
+        plain.setSoTimeout(60_000);
+        plain.setTcpNoDelay(true);
+        SSLSocket socket = (SSLSocket) tls.getSocketFactory().createSocket(plain, name, address.port(), true);
+        SSLParameters parameters = socket.getSSLParameters();
+        parameters.setEndpointIdentificationAlgorithm("HTTPS");
+        socket.setSSLParameters(parameters);
+        return socket;
     }
 
     boolean isTo(Address other) {
@@ -39,13 +95,16 @@ final class TenantSocket implements AutoCloseable {
 
     void connect() throws IOException, GeneralSecurityException {
         socket.close();
-        SSLContext tls = SSLContext.getInstance("TLS");
-        tls.init(null, Credentials.trusting(credentials.authority()).getTrustManagers(), null);
-        socket = tls.getSocketFactory().createSocket(address.host(), address.port());
-        socket.setSoTimeout(60_000);
-        socket.setTcpNoDelay(true);
-        call(new SaslHandshakeRequestData().setMechanism("PLAIN"), 1);
-        byte[] proof = ("\0test\0" + credentials.token()).getBytes(StandardCharsets.UTF_8);
+        opening.open(this);
+    }
+
+    void logInByOAuth(String token) throws IOException {
+        logIn("OAUTHBEARER", "n,,\1auth=Bearer " + token + "\1\1");
+    }
+
+    private void logIn(String mechanism, String message) throws IOException {
+        call(new SaslHandshakeRequestData().setMechanism(mechanism), 1);
+        byte[] proof = message.getBytes(StandardCharsets.UTF_8);
         assertThat(call(new SaslAuthenticateRequestData().setAuthBytes(proof), 1)
                         .errorCounts())
                 .containsOnlyKeys(Errors.NONE);

@@ -1,0 +1,41 @@
+# A company's identities
+
+Independent testing as a new user found that only PLAIN with a static token worked, and that a shared bootstrap name failed, because a host's certificate has one name and its authority may sign nothing else.
+[The manual](../docs/operating/identities.md) has what was built.
+
+## The certificate for clients
+
+Gateways, home nodes and `cleave` dial the same port as applications do, and trust the cluster's authority.
+
+| option | outcome |
+| --- | --- |
+| A second port | Not built. Every address in the table and in Metadata would need a twin. |
+| Gateways trust the company's authority too | Not built. A lapsed company certificate would then cut gateways and home nodes off. |
+| A special server name (SNI) | Not built. Proxies route by it. |
+| A caller that trusts one authority names it by ALPN | Built. It needs no option, and older servers ignore it. |
+
+## From an identity to a scope
+
+| option | outcome |
+| --- | --- |
+| The token of the same name | Not built. Whoever got a certificate for `CN=client` would have had the first token, which opens everything. |
+| A digest of the identity in place of the secret's | Not built. It needs no new format, but a list couldn't show it, and a revoked identity could never return. |
+| A file on each server | Not built. A withdrawal wouldn't reach all at once. |
+| A list on the token, in the table | Built, at level 8. |
+
+SCRAM's keys could have been derived from the SHA-256 that the table has, since HMAC hashes a key of over 64 bytes first. That would have made the digest a password, so a verifier is stored instead.
+
+## Through a gateway
+
+A gateway had logged in to the nodes with its client's token. With a certificate or SCRAM it has nothing to pass on.
+Passing a JWT on would work, but takes a set of connections for each JWT, and closes them at each expiry, when a producer without idempotence stores its records twice.
+
+So the process that a client reaches checks the credential, ends the connection when that ends, and signs a voucher for the identity. The nodes take the voucher as they take a token.
+A node's own clients go the same way, which also serves those that have a home node. The price is that a gateway's key is worth every identity, so nodes believe only the gateways that they list.
+
+## Smaller choices
+
+- Renewal on an open connection (KIP-368) was built for the same reason: librdkafka's default producer isn't idempotent, and providers' tokens often last five minutes.
+- A client with an allowed certificate is admitted before its ApiVersions is read. Java sends that only once without SASL, and the check of which node it meant would have been lost.
+- Known keys stay valid while the provider is away. Refusing every new connection would have stalled the clients that are in, whenever a partition moved.
+- jose4j checks JWTs, as in Kafka's broker, and Kafka's own classes do SCRAM. Kafka's parser of OAUTHBEARER's message isn't used, and SCRAM's gets 512 bytes at most, since their patterns recurse on what a stranger sends.
