@@ -53,8 +53,18 @@ The simulation passed seeds 1,000 to 1,999 and the usual 200 with the hand-over 
 A node of dd0c27e hangs up on both requests, and Java's admin client asks for the new description of every group. The table's level would have told a gateway, but a gateway has no table.
 So a connection keeps which requests its node offered, and the gateway answers in its place.
 
+## What independent testing found
+
+It ran both clients on real processes through 14 faults, 3 full restarts and 181 splits and moves. No partition had two holders, and no commit was lost or stale.
+
+| finding | cause | now |
+| --- | --- | --- |
+| With a move every 6 s, dead members left 41 partitions unread for 216 s. | Each new coordinator gave everybody a whole session, in the classic protocol too. I had seen that, and guessed that moves would be too rare. | `RollCall` stores how long a new coordinator has waited. It begins after 4 s, so a healthy group's move stores nothing. |
+| A leave just after a move was lost. | Clients don't repeat one. | The former owner passes it on, in both protocols. |
+| librdkafka could neither commit nor learn its assignment for 114 s. | It gives a heartbeat up after one interval, which was 200 ms in a rebalance, and the answer waited behind a commit that is held for 1 s after each reconnection. | Only members that hold nothing get the short interval. |
+
 ## What is open
 
-- Each move gives every member a new 45 s, as in the classic protocol. A group that moved more often than that would never lose a dead member. Storing that a member is overdue would mend both.
+- A group that never stays for 4 s still keeps a dead member, and one that never stays for 15 s keeps an offer to a member that has unsubscribed.
 - A list for a pattern is a scan by every owner. A node makes one at a time and rests as long as it took, but no quota counts it, since a pause would hold up heartbeats.
 - The limit of 25,000 topics is calculated; a test has assigned 30,000 without offsets.

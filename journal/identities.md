@@ -38,4 +38,4 @@ A node's own clients go the same way, which also serves those that have a home n
 - Renewal on an open connection (KIP-368) was built for the same reason: librdkafka's default producer isn't idempotent, and providers' tokens often last five minutes.
 - A client with an allowed certificate is admitted before its ApiVersions is read. Java sends that only once without SASL, and the check of which node it meant would have been lost.
 - Known keys stay valid while the provider is away. Refusing every new connection would have stalled the clients that are in, whenever a partition moved.
-- jose4j checks JWTs, as in Kafka's broker, and Kafka's own classes do SCRAM. Kafka's parser of OAUTHBEARER's message isn't used, and SCRAM's gets 512 bytes at most, since their patterns recurse on what a stranger sends.
+- jose4j checks JWTs, as in Kafka's broker, and Kafka's own classes have SCRAM's messages and formulas. Its `ScramSaslServer` was tried first, and refused Debian's kcat, whose librdkafka repeats its nonce. Kafka's parser of OAUTHBEARER's message isn't used, and SCRAM's gets 512 bytes at most, since their patterns recurse on what a stranger sends.

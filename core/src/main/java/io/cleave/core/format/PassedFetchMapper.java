@@ -54,6 +54,9 @@ final class PassedFetchMapper {
                 .setAsker(AskerMapper.toProto(passed.asker()))
                 .setRing(passed.ring())
                 .setSender(passed.senderLog())
+                .setLeaver(passed.leaver())
+                .setLeaversInstance(passed.leaversInstance())
+                .setLeavesForAWhile(passed.leavesForAWhile())
                 .addAllCommitted(map(passed.committed(), PassedFetchMapper::toProto))
                 .addAllDeleted(map(passed.deleted(), PassedFetchMapper::toProto));
         passed.ended()
@@ -72,7 +75,10 @@ final class PassedFetchMapper {
                 map(proto.getDeletedList(), PassedFetchMapper::fromProto),
                 map(
                         proto.getEndedList(),
-                        each -> new Directory.PassedChange.EndedTopic(each.getTopic(), each.getAgoNanos())));
+                        each -> new Directory.PassedChange.EndedTopic(each.getTopic(), each.getAgoNanos())),
+                proto.getLeaver(),
+                proto.getLeaversInstance(),
+                proto.getLeavesForAWhile());
     }
 
     static DirectoryProto.ChangeAnswer toProto(Directory.ChangeAnswer answer) {

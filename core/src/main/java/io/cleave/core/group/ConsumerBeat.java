@@ -60,6 +60,16 @@ public record ConsumerBeat(
         return FormatLevel.EIGHTH;
     }
 
+    /** A leave says nothing else that counts. */
+    public static ConsumerBeat leaveOf(String groupId, Sender sender) {
+        return new ConsumerBeat(
+                groupId, sender, new GroupMember.Client("", "", 0, 0), null, null, List.of(), null, null);
+    }
+
+    public boolean isLeave() {
+        return sender.generation() < JOIN;
+    }
+
     /** Whether it could undo a later one, if it were late. Any other is ordered by its epoch. */
     public boolean needsOrdering() {
         return sender.generation() <= JOIN || names != null || pattern != null;

@@ -39,7 +39,10 @@ import org.jspecify.annotations.Nullable;
 final class ConsumerProtocol implements Membership {
     static final int INTERVAL_MS = 3000;
 
-    /** While the group isn't stable. A large group's members wait a millisecond for each of them. */
+    /**
+     * While the group isn't stable, for a member that holds nothing. A large group's members wait a millisecond for each of them.
+     * librdkafka gives a heartbeat up after one interval, and a holder's may have to wait behind its commit.
+     */
     private static final int SHORT_INTERVAL_MS = 200;
 
     /** A member says what it reads only when that changes, or after an error. So one that is waited for is given an error this often. */
@@ -76,7 +79,7 @@ final class ConsumerProtocol implements Membership {
         if (roster.isEmpty() && group.state() != GroupState.EMPTY) {
             return beat.failure(GroupError.GROUP_ID_NOT_FOUND);
         }
-        if (sender.generation() < ConsumerBeat.JOIN) {
+        if (beat.isLeave()) {
             return new Answer(leaveAsAsked(sender), sender.generation(), 0, null, null);
         }
         Seat earlier = seatFor(sender);
@@ -88,7 +91,7 @@ final class ConsumerProtocol implements Membership {
             return beat.failure(error);
         }
         Seat seat = seatOf(sender.memberId());
-        timersOf(seat).expiresAtNanos = editor.nanosIn(beat.client().sessionTimeoutMs());
+        timersOf(seat).expiresAtNanos = editor.rollCall.heardFrom(memberOf(seat));
         if (topics.isTooLarge(seat.subscription())) {
             return new Answer(GroupError.GROUP_MAX_SIZE_REACHED, 0, 0, null, topics.takeIfDue());
         }
@@ -103,7 +106,7 @@ final class ConsumerProtocol implements Membership {
         return new Answer(
                 GroupError.NONE,
                 seat.epoch(),
-                group.state() == GroupState.STABLE
+                group.state() == GroupState.STABLE || !roster.heldBy(seat).isEmpty()
                         ? INTERVAL_MS
                         : Math.max(SHORT_INTERVAL_MS, roster.seats().size()),
                 isTold ? assignmentOf(seat) : null,
@@ -168,7 +171,7 @@ final class ConsumerProtocol implements Membership {
     @Override
     public void restartTimers() {
         for (Seat seat : roster.seats()) {
-            timersOf(seat).expiresAtNanos = editor.nanosIn(clientOf(seat).sessionTimeoutMs());
+            timersOf(seat).expiresAtNanos = editor.rollCall.expiryOf(memberOf(seat));
             timersOf(seat).hasBegunByNanos = editor.nanosIn(TIME_TO_BEGIN_MS);
             timersOf(seat).isAwaited = false;
         }
@@ -301,7 +304,7 @@ final class ConsumerProtocol implements Membership {
         boolean wasAwaited = timers.isAwaited;
         timers.isAwaited = reconciler.awaits(seat);
         if (!wasAwaited) {
-            timers.overdueAtNanos = editor.nanosIn(clientOf(seat).rebalanceTimeoutMs());
+            timers.overdueAtNanos = editor.nanosIn(memberOf(seat).client().rebalanceTimeoutMs());
         }
         boolean isSilent = wasAwaited && beat.owned() == null && beat.sender().generation() == seat.epoch();
         boolean isAsked = timers.isAwaited && isSilent && isDue(timers.askAtNanos);
@@ -323,7 +326,7 @@ final class ConsumerProtocol implements Membership {
             put(seat.with(AWAY));
             reconciler.move(seat, held(seat, Stage.REVOKED), Stage.FREE);
             timersOf(seat).isAwaited = false;
-            timersOf(seat).expiresAtNanos = editor.nanosIn(clientOf(seat).sessionTimeoutMs());
+            timersOf(seat).expiresAtNanos = editor.rollCall.heardFrom(memberOf(seat));
             if (group.state() != GroupState.STABLE) {
                 reconciler.outdate();
             }
@@ -408,8 +411,8 @@ final class ConsumerProtocol implements Membership {
         return Objects.requireNonNull(roster.seatOf(memberId));
     }
 
-    private GroupMember.Client clientOf(Seat seat) {
-        return Objects.requireNonNull(group.member(seat.memberId())).client();
+    private GroupMember memberOf(Seat seat) {
+        return Objects.requireNonNull(group.member(seat.memberId()));
     }
 
     private Timers timersOf(Seat seat) {

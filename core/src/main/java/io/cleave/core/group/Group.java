@@ -59,6 +59,7 @@ public final class Group implements RingItem {
     private final GroupRecords changeRecords = new GroupRecords();
     private final PendingOffsets pending = new PendingOffsets();
     private final ShownSubscriptions shown = new ShownSubscriptions();
+    private final Absences absences = new Absences();
 
     /** Null until it is needed, since most groups never have one. It goes with the last member. */
     private @Nullable Roster roster;
@@ -149,6 +150,9 @@ public final class Group implements RingItem {
         if (formatLevel >= FormatLevel.SIXTH) {
             others.addAll(shown.within(FULL_BYTES - storedBytes()));
         }
+        if (formatLevel >= FormatLevel.EIGHTH) {
+            others.addAll(absences.asChanges());
+        }
         if (hasRoster()) {
             roster().asChanges().forEach(change -> others.add(new GroupChange.OfRoster(change)));
         }
@@ -192,6 +196,7 @@ public final class Group implements RingItem {
                 + changeRecords.heapBytes()
                 + pending.heapBytes()
                 + shown.heapBytes()
+                + absences.heapBytes()
                 + (hasRoster() ? roster().heapBytes() : 0)
                 + members.size() * HEAP_BYTES_PER_MEMBER
                 + offsets.size() * HEAP_BYTES_PER_OFFSET;
@@ -205,6 +210,10 @@ public final class Group implements RingItem {
     @Override
     public @Nullable TransactionRef openTransactionOf(long producer) {
         return pending.transactionOf(producer);
+    }
+
+    Absences absences() {
+        return absences;
     }
 
     ShownSubscriptions shown() {
@@ -307,6 +316,7 @@ public final class Group implements RingItem {
         forget(members.remove(memberId));
         changeRecords.remove(memberId);
         shown.remove(memberId);
+        absences.remove(memberId);
         if (hasRoster()) {
             roster().remove(memberId);
         }

@@ -24,6 +24,7 @@ public sealed interface GroupChange {
     int BEGIN = 16;
     int PUT_PENDING = 17;
     int END = 18;
+    int ABSENT = 26;
     int SUBSCRIBE = 65;
 
     void writeTo(ByteWriter out);
@@ -50,6 +51,7 @@ public sealed interface GroupChange {
             case BEGIN -> new Begin(TransactionRef.read(in));
             case PUT_PENDING -> new PutPending(in.int64(), PutOffset.readFields(in));
             case END -> new End(in.int64(), in.int8() != 0);
+            case ABSENT -> new Absent(in.string(), (int) in.varint());
             case SUBSCRIBE -> new Subscribe(in.string(), Bytes.wrap(in.sized()));
             default -> new OfRoster(RosterChange.read(kind, in));
         };
@@ -150,6 +152,24 @@ public sealed interface GroupChange {
         @Override
         public void applyTo(Group group) {
             group.shown().put(this);
+        }
+    }
+
+    /** @param millis for which coordinators have waited for it in vain, or 0 once it has been heard from */
+    record Absent(String memberId, int millis) implements GroupChange {
+        @Override
+        public int formatLevel() {
+            return FormatLevel.EIGHTH;
+        }
+
+        @Override
+        public void writeTo(ByteWriter out) {
+            out.int8(ABSENT).string(memberId).varint(millis);
+        }
+
+        @Override
+        public void applyTo(Group group) {
+            group.absences().put(this);
         }
     }
 

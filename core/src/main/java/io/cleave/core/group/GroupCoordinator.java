@@ -86,13 +86,15 @@ public final class GroupCoordinator {
     /** Removes members that have timed out, ends rebalances that are due, and expires offsets. */
     public void tick() {
         membership().tick();
+        editor.rollCall.tick();
         offsets.tick();
         transactions.tick();
     }
 
-    /** Gives every member its full timeout, since none could be heard until now. */
+    /** Members' timers start again, since none could be heard until now. */
     public void restartTimers(long nowNanos) {
         editor.nowNanos = nowNanos;
+        editor.rollCall.begin();
         membership().restartTimers();
     }
 

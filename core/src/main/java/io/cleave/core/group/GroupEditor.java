@@ -12,6 +12,7 @@ final class GroupEditor {
     final List<GroupChange> changes = new ArrayList<>();
     final NewLives lives = new NewLives();
     final LastCommitters committers = new LastCommitters();
+    final RollCall rollCall = new RollCall(this);
 
     /** False until a new group's first change. */
     boolean exists;

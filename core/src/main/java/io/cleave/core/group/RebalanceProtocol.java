@@ -331,7 +331,7 @@ final class RebalanceProtocol implements Membership {
 
     @Override
     public void restartTimers() {
-        group.members().forEach(sessions::heardFrom);
+        group.members().forEach(sessions::restartTimerOf);
         restartRebalanceTimer();
     }
 

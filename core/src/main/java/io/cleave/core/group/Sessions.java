@@ -71,7 +71,13 @@ final class Sessions {
     }
 
     void heardFrom(GroupMember member) {
-        of(member.id()).expiresAtNanos = editor.nanosIn(member.client().sessionTimeoutMs());
+        of(member.id()).expiresAtNanos = editor.rollCall.heardFrom(member);
+    }
+
+    void restartTimerOf(GroupMember member) {
+        Session session = of(member.id());
+        boolean isWaiting = session.join != null || session.sync != null;
+        session.expiresAtNanos = isWaiting ? editor.rollCall.heardFrom(member) : editor.rollCall.expiryOf(member);
     }
 
     void subscribe(String id, Subscriptions subscriptions) {

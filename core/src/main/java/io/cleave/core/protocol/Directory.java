@@ -82,12 +82,13 @@ public sealed interface Directory extends Message {
     }
 
     /**
-     * An admin's change to a group, from the node that the group has left. Until the asker knows the owner's clock, it is only
+     * An admin's change to a group, or a member's leave, from the node that the group has left. Until the asker knows the owner's clock, it is only
      * answered with that.
      *
      * @param asker its purpose is the group's deletion, or else the offsets' commit or deletion
      * @param ring the one that the node had when the client's connection began
      * @param senderLog the log id of that node's incarnation
+     * @param leaver a member of the consumer protocol, from format level 8 on, or else empty
      */
     record PassedChange(
             long id,
@@ -97,7 +98,10 @@ public sealed interface Directory extends Message {
             long senderLog,
             List<FetchAnswer.Offset> committed,
             List<OffsetKey> deleted,
-            List<EndedTopic> ended)
+            List<EndedTopic> ended,
+            String leaver,
+            String leaversInstance,
+            boolean leavesForAWhile)
             implements Directory {
         /** @param agoNanos how long ago a topic of that name was deleted, at least */
         public record EndedTopic(String topic, long agoNanos) {}

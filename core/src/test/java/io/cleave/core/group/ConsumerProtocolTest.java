@@ -145,6 +145,34 @@ class ConsumerProtocolTest {
     }
 
     @Test
+    void aGroupThatKeepsMovingLosesItsDeadMemberAndNoOther() {
+        Member live = new Member("live", "");
+        Member slow = new Member("slow", "");
+        settled(live, slow, new Member("dead", ""));
+
+        for (int second = 0; second < 60; second++) {
+            if (second % 6 == 0) {
+                coordinator = new GroupCoordinator(copyOf(replayed), true, new Random(second), nowNanos);
+            }
+            assertThat(live.beat()).isEqualTo(NONE);
+            if (second % 25 == 24) {
+                assertThat(slow.beat()).isEqualTo(NONE);
+            }
+            assertThat(replayed.members()).hasSize(second < 45 ? 3 : 2);
+            pass(1000);
+        }
+    }
+
+    @Test
+    void onlyAMemberThatCanHaveNoCommitUnderWayIsHurried() {
+        Member holder = settled(new Member("holder", ""));
+        Member newcomer = new Member("newcomer", "");
+
+        assertThat(ask(newcomer.request(0, null)).intervalMs()).isLessThan(1000);
+        assertThat(ask(holder.request(holder.epoch, null)).intervalMs()).isEqualTo(ConsumerProtocol.INTERVAL_MS);
+    }
+
+    @Test
     void aStaticMembersNextProcessGetsItsShareOnceItHasLeft() {
         Member other = new Member("other", "");
         Member old = settled(new Member("old", "instance"), other);

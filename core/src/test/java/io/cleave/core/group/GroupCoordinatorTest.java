@@ -200,6 +200,24 @@ class GroupCoordinatorTest {
     }
 
     @Test
+    void movesAddUpAMembersSilenceUntilItIsHeardFrom() {
+        Sender member = joinAlone("");
+        Runnable waitUnderANewCoordinator = () -> {
+            move();
+            pass(SESSION.dividedBy(3));
+        };
+        waitUnderANewCoordinator.run();
+        waitUnderANewCoordinator.run();
+        assertThat(ask(new GroupRequest.Heartbeat(ID, member))).isEqualTo(NONE);
+
+        waitUnderANewCoordinator.run();
+        waitUnderANewCoordinator.run();
+        assertThat(coordinator.group().members()).hasSize(1);
+        waitUnderANewCoordinator.run();
+        assertThat(coordinator.group().members()).isEmpty();
+    }
+
+    @Test
     void joinsBeyondALimitAreRefusedAndDisturbNobody() {
         Sender member = joinAlone("");
         assertThat(join(Sender.NO_MEMBER, "other").get(0).error()).isEqualTo(INCONSISTENT_GROUP_PROTOCOL);

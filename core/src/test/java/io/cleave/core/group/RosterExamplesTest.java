@@ -19,7 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
-/** Pins a group of the consumer protocol, and each kind of change to it. */
+/** Pins a group of the consumer protocol with an absent member, and each kind of change to it. */
 class RosterExamplesTest {
     private static final String FILE = "rosters.txt";
 
@@ -48,6 +48,7 @@ class RosterExamplesTest {
             change.applyTo(group.roster());
             change.writeTo(changes);
         }
+        new GroupChange.Absent("away", 4200).applyTo(group);
         ByteWriter whole = new ByteWriter(0);
         ItemCodec.write(group, 5, FormatLevel.EIGHTH, whole);
         Examples written = new Examples(FILE).add("changes", changes.toBytes()).add("group", whole.toBytes());
@@ -61,6 +62,7 @@ class RosterExamplesTest {
             var read = (Group) ItemCodec.read(new ByteReader(Objects.requireNonNull(examples.get("group"))))
                     .item();
             assertThat(read.roster().asChanges()).isEqualTo(group.roster().asChanges());
+            assertThat(read.absences().millisOf("away")).isEqualTo(4200);
         }
     }
 }

@@ -26,6 +26,8 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -288,9 +290,35 @@ class MovedGroupIT {
         }
     }
 
-    @Test
-    void theOldNodePassesSaramasLeaveOn() throws Exception {
-        String topic = createdBesideItsGroup("leaving-");
+    @ParameterizedTest
+    @ValueSource(ints = {-1, -2})
+    void theOldNodePassesALeaveOfTheConsumerProtocolOn(int epoch) throws Exception {
+        String topic = createdBesideItsGroup("beating" + epoch + "-");
+        var beat = new ConsumerGroupHeartbeatRequestData()
+                .setGroupId(topic + "-readers")
+                .setMemberId("first")
+                .setInstanceId("one")
+                .setRebalanceTimeoutMs(60_000);
+        try (RawClient member = connect(stock.cluster().kafkaAddresses().get(stock.ownerOf(topic)))) {
+            var joined = (ConsumerGroupHeartbeatResponseData) call(member, beat);
+            call(member, beat.setMemberEpoch(joined.memberEpoch()));
+            stock.move(topic);
+
+            var left = (ConsumerGroupHeartbeatResponseData) call(member, beat.setMemberEpoch(epoch));
+
+            assertThat(List.of((int) left.errorCode(), left.memberEpoch())).containsExactly(0, epoch);
+        }
+        var next = (ConsumerGroupHeartbeatResponseData) ask(
+                stock.cluster().kafkaAddresses().get(stock.ownerOf(topic)),
+                beat.setMemberId("next").setMemberEpoch(0));
+        assertThat(Errors.forCode(next.errorCode())).isEqualTo(Errors.NONE);
+    }
+
+    /** Sarama sends version 0. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void theOldNodePassesAClassicLeaveOn(int version) throws Exception {
+        String topic = createdBesideItsGroup("leaving-" + version + "-");
         try (RawClient member = connect(stock.cluster().kafkaAddresses().get(stock.ownerOf(topic)))) {
             var join = ((JoinGroupRequestData) Changes.staticJoin(topic))
                     .setGroupInstanceId(null)
@@ -309,9 +337,15 @@ class MovedGroupIT {
             assertThat(answerTo(member, heartbeat)).isEqualTo(Errors.NONE);
             stock.move(topic);
 
-            var leave = new LeaveGroupRequestData().setGroupId(join.groupId()).setMemberId(joined.memberId());
-            assertThat(member.call(leave, new LeaveGroupResponseData(), 0).errorCode())
-                    .isZero();
+            var leave = new LeaveGroupRequestData().setGroupId(join.groupId());
+            if (version == 0) {
+                leave.setMemberId(joined.memberId());
+            } else {
+                leave.members().add(new LeaveGroupRequestData.MemberIdentity().setMemberId(joined.memberId()));
+            }
+            var left = member.call(leave, new LeaveGroupResponseData(), version);
+            assertThat(left.errorCode()).isZero();
+            assertThat(left.members()).hasSize(leave.members().size()).allMatch(each -> each.errorCode() == 0);
 
             assertThat(answerTo(member, heartbeat)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
         }

@@ -159,7 +159,7 @@ public final class ConsumerBeats {
                 .setErrorCode(codeOf(answer.error()))
                 .setErrorMessage(explain(answer.error()))
                 .setMemberId(beat.sender().memberId())
-                .setMemberEpoch(answer.epoch())
+                .setMemberEpoch(beat.isLeave() ? beat.sender().generation() : answer.epoch())
                 .setHeartbeatIntervalMs(answer.intervalMs());
         if (answer.assignment() != null) {
             response.setAssignment(new Assignment()

@@ -172,9 +172,10 @@ record GroupCalls(GroupBroker broker, GroupRelay relay, GroupRelay.Line line, Ex
                 || question instanceof GroupRequest.DeleteOffsets
                 || question instanceof GroupRequest.Delete;
         long ring = request.lateness().senderRing();
+        boolean isLeave = PassedRequests.isConsumersLeave(question);
         boolean mayBeRelayed = ring == Broker.NO_RING
-                && request.client().keepsItsFirstCoordinator()
-                && PassedRequests.isAdminsChange(question);
+                && (isLeave
+                        || (request.client().keepsItsFirstCoordinator() && PassedRequests.isAdminsChange(question)));
         if (!mayBeRelayed && (!concernsOffsets || ring == Broker.NO_RING)) {
             broker.change(ring, change, (bytes, changesGroup) -> written.accept(bytes), answer);
             return;
@@ -188,7 +189,9 @@ record GroupCalls(GroupBroker broker, GroupRelay relay, GroupRelay.Line line, Ex
             boolean isElsewhere = result.equals(Optional.of(question.failure(GroupError.NOT_COORDINATOR)));
             if (isElsewhere && mayBeRelayed && !isInLog.get()) {
                 request.on(thread, () -> {
-                    var unused = relay.passChange(request, change, line)
+                    var unused = (isLeave
+                                    ? relay.passLeave(request, change, line)
+                                    : relay.passChange(request, change, line))
                             .thenAccept(answer)
                             .exceptionally(request::fail);
                 });

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * would a client, so no answer is stale. Its futures always succeed, in time. Thread-safe.
  *
  * <ul>
- *   <li>Sarama ends its session if a heartbeat is refused, and sends its leave only once. Neither does harm if it is late.
+ *   <li>Sarama ends its session if a heartbeat is refused, and all clients send a leave only once. In the classic protocol neither does harm if it is late.
  *   <li>If a fetch of offsets is refused, librdkafka's consumer never asks again, and its admin client crashes.
  *   <li>librdkafka asks for descriptions where it got the list, and one node lists all groups.
  *   <li>Its admin client never looks for a coordinator twice. The owner judges its changes as if they had come over its own connection.
@@ -127,6 +127,17 @@ public final class GroupRelay {
                     return answer.map(each -> PassedRequests.resultIn(request, each))
                             .orElse(refusal);
                 });
+    }
+
+    /**
+     * Like the next. Its connection is older than the move, so the member's own record decides whether it is late. The ring keeps it
+     * from an owner that the group has left and come back to.
+     */
+    <R> CompletableFuture<Optional<R>> passLeave(KafkaRequest request, ClientsChange<R> leave, Line line) {
+        Table table = tables.get();
+        return table.formatLevel() < FormatLevel.EIGHTH
+                ? CompletableFuture.completedFuture(Optional.of(leave.request().failure(GroupError.NOT_COORDINATOR)))
+                : passChange(request, leave, new Line(table.ringVersion(), line.isBusy()));
     }
 
     /** For a change that this node has refused, since it doesn't serve the group. The answer is empty if the change is late. */

@@ -11,6 +11,7 @@ import io.cleave.core.group.GroupMember;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.group.GroupResponse;
 import io.cleave.core.group.Subscriptions;
+import io.cleave.core.node.state.Broker;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -43,9 +44,6 @@ final class MembershipApi {
 
     /** Sarama's. Clients that send later ones find the new coordinator by themselves, or can't be helped by a relay. */
     private static final short RELAYED_HEARTBEAT = 0;
-
-    /** Sarama's too. It has had the answers to its last commits by then, so the leave overtakes none. */
-    private static final short RELAYED_LEAVE = 0;
 
     private final GroupCalls calls;
     private final UnreadPartitions unread;
@@ -157,28 +155,32 @@ final class MembershipApi {
                         .map(each -> sender(each.memberId(), each.groupInstanceId(), -1))
                         .toList(),
                 leavers.stream().anyMatch(each -> GroupRequest.Leave.AFTER_A_FAULT.equals(each.reason())));
-        if (request.version() == RELAYED_LEAVE) {
-            calls.askAnywhere(
-                    request,
-                    leave,
-                    left -> new LeaveGroupResponseData().setErrorCode(codeOf(PassedRequests.errorOfOne(left))));
-            return;
+        boolean isOwn = leavers.size() == 1 && !leavers.get(0).memberId().isEmpty();
+        // A gateway follows the group by itself.
+        if (isOwn
+                && (request.version() == 0 || request.lateness().senderRing() == Broker.NO_RING)
+                && !leave.isAfterAFault()) {
+            calls.askAnywhere(request, leave, left -> responseTo(leavers, batched, left));
+        } else {
+            calls.ask(request, leave, left -> responseTo(leavers, batched, left));
         }
-        calls.ask(request, leave, left -> {
-            LeaveGroupResponseData response = new LeaveGroupResponseData().setErrorCode(codeOf(left.error()));
-            for (int i = 0; i < left.members().size(); i++) {
-                short code = codeOf(left.members().get(i));
-                if (batched) {
-                    response.members()
-                            .add(new MemberResponse()
-                                    .setMemberId(leavers.get(i).memberId())
-                                    .setGroupInstanceId(leavers.get(i).groupInstanceId())
-                                    .setErrorCode(code));
-                } else {
-                    response.setErrorCode(code);
-                }
-            }
-            return response;
-        });
+    }
+
+    /** A relayed leave's outcome comes as the whole group's. */
+    private static LeaveGroupResponseData responseTo(
+            List<MemberIdentity> leavers, boolean batched, GroupResponse.Left left) {
+        LeaveGroupResponseData response = new LeaveGroupResponseData()
+                .setErrorCode(codeOf(batched ? left.error() : PassedRequests.errorOfOne(left)));
+        for (int i = 0; batched && left.error() == GroupError.NONE && i < leavers.size(); i++) {
+            response.members()
+                    .add(new MemberResponse()
+                            .setMemberId(leavers.get(i).memberId())
+                            .setGroupInstanceId(leavers.get(i).groupInstanceId())
+                            .setErrorCode(codeOf(
+                                    left.members().isEmpty()
+                                            ? GroupError.NONE
+                                            : left.members().get(i))));
+        }
+        return response;
     }
 }

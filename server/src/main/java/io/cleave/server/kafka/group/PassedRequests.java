@@ -3,6 +3,7 @@ package io.cleave.server.kafka.group;
 import io.cleave.core.group.Bytes;
 import io.cleave.core.group.ClientsChange;
 import io.cleave.core.group.CommittedOffset;
+import io.cleave.core.group.ConsumerBeat;
 import io.cleave.core.group.GroupError;
 import io.cleave.core.group.GroupMember;
 import io.cleave.core.group.GroupRequest;
@@ -55,6 +56,11 @@ final class PassedRequests {
                         && !deletion.keys().isEmpty());
     }
 
+    /** Clients send it only once, and the member's partitions would lie unread until its session ended. */
+    static boolean isConsumersLeave(GroupRequest<?> request) {
+        return request instanceof ConsumerBeat beat && beat.isLeave();
+    }
+
     /** @param maxBytes for the answer, if that is a description */
     static Directory questionOf(long id, GroupRequest<?> request, int maxBytes) {
         String group = request.groupId();
@@ -73,6 +79,8 @@ final class PassedRequests {
         GroupRequest<?> request = change.request();
         var purpose = request instanceof GroupRequest.Delete ? Change.Kind.DELETION : Change.Kind.OFFSETS;
         long now = System.nanoTime();
+        GroupRequest.Sender leaver =
+                request instanceof ConsumerBeat beat ? beat.sender() : GroupRequest.Sender.NO_MEMBER;
         return new PassedChange(
                 id,
                 request.groupId(),
@@ -83,7 +91,10 @@ final class PassedRequests {
                 keysOf(request),
                 change.topicsEndedBy().entrySet().stream()
                         .map(each -> new PassedChange.EndedTopic(each.getKey(), now - each.getValue()))
-                        .toList());
+                        .toList(),
+                leaver.memberId(),
+                leaver.instanceId(),
+                leaver.generation() == ConsumerBeat.LEAVE_FOR_A_WHILE);
     }
 
     /** Empty for a change, and for a message that is about something else. */
@@ -114,6 +125,10 @@ final class PassedRequests {
                         passed.group(), GroupRequest.Sender.NO_MEMBER, offsetsIn(passed.committed()));
         if (passed.asker().purpose() == Change.Kind.DELETION) {
             request = new GroupRequest.Delete(passed.group());
+        } else if (!passed.leaver().isEmpty()) {
+            int how = passed.leavesForAWhile() ? ConsumerBeat.LEAVE_FOR_A_WHILE : ConsumerBeat.LEAVE;
+            request = ConsumerBeat.leaveOf(
+                    passed.group(), new GroupRequest.Sender(passed.leaver(), passed.leaversInstance(), how));
         }
         return new ClientsChange<>(request, passed.asker().atOwner(run, now), endedBy);
     }
@@ -148,6 +163,7 @@ final class PassedRequests {
     /** @param result empty if the change was late */
     static ChangeAnswer answerTo(PassedChange passed, Optional<?> result, OwnerClock clock, int writtenBytes) {
         Object found = result.isPresent() ? result.get() : GroupError.NONE;
+        found = found instanceof ConsumerBeat.Answer beat ? beat.error() : found;
         OffsetsDeleted asDeletion =
                 found instanceof OffsetsDeleted deleted ? deleted : new OffsetsDeleted((GroupError) found, Set.of());
         return new ChangeAnswer(
