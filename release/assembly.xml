@@ -16,6 +16,11 @@
         <exclude>net.java.dev.jna:*</exclude>
         <exclude>io.reactivex.rxjava3:*</exclude>
         <exclude>com.carrotsearch:*</exclude>
+        <exclude>org.apache.commons:commons-collections4</exclude>
+        <exclude>org.apache.commons:commons-lang3</exclude>
+        <exclude>org.apache.commons:commons-text</exclude>
+        <exclude>commons-io:commons-io</exclude>
+        <exclude>commons-beanutils:commons-beanutils</exclude>
         <!-- TLS is the JDK's. -->
         <exclude>io.netty:netty-tcnative-boringssl-static</exclude>
         <!-- Annotations that only a compiler reads. -->
@@ -30,9 +35,14 @@
         <include>com.github.luben:*</include>
         <include>org.xerial.snappy:*</include>
         <include>net.java.dev.jna:*</include>
-        <!-- Only a stock bookie uses these, and their many small classes compress better outside a jar. -->
+        <!-- Only BookKeeper and ZooKeeper use these, and their many small classes compress better outside a jar. -->
         <include>io.reactivex.rxjava3:*</include>
         <include>com.carrotsearch:*</include>
+        <include>org.apache.commons:commons-collections4</include>
+        <include>org.apache.commons:commons-lang3</include>
+        <include>org.apache.commons:commons-text</include>
+        <include>commons-io:commons-io</include>
+        <include>commons-beanutils:commons-beanutils</include>
       </includes>
       <unpack>true</unpack>
       <unpackOptions>

@@ -19,7 +19,7 @@ class OrderingTest {
         if (api.ordering() == Ordering.CHANGES_NOTHING) {
 
             assertThat(api.name())
-                    .matches("(DESCRIBE|LIST|FIND)_.*|(OFFSET_)?FETCH|API_VERSIONS|CONSUMER_GROUP_DESCRIBE");
+                    .matches("(DESCRIBE|LIST|FIND)_.*|(OFFSET_)?FETCH|API_VERSIONS|SASL_.*|CONSUMER_GROUP_DESCRIBE");
         }
     }
 
