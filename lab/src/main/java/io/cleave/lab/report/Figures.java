@@ -16,6 +16,7 @@ import io.cleave.lab.report.Timeline.Span;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
@@ -92,20 +93,50 @@ final class Figures {
         put(Figure.SPLITS_ABORTED, splitsIn(Phase.ABORTED));
         put(Figure.SPLITS_OPEN, splitsIn(Phase.INTENT) + splitsIn(Phase.CUTOVER));
         put(
+                Figure.SPLITS_UNASKED,
+                timeline.splits.stream().filter(SplitHistory::isUnasked).count());
+        put(
+                Figure.SPLITS_REFUSED,
+                run.splits().stream().filter(command -> command.id() < 0).count());
+        List<SplitHistory> all = SplitHistory.allOf(run);
+        List<SplitHistory> loaded =
+                all.stream().filter(this::isUnderTheWorkloadsLoad).toList();
+        put(
                 Figure.SPLIT_PAUSE_MS,
-                highest(timeline.splits.stream()
+                highest(loaded.stream()
                         .mapToDouble(story ->
                                 (double) story.last().split().timeline().pauseMicros() / LabClock.MILLISECOND)));
-        put(Figure.MOVES, SplitHistory.allOf(run).size() - timeline.splits.size());
+        put(
+                Figure.MOVES,
+                all.stream()
+                        .filter(story -> !story.isPolicysSplit() && !isCommanded(story))
+                        .count());
         put(Figure.TOPICS_COPIED_TWICE, run.topicsCopiedTwice());
-        put(Figure.LARGEST_CHILD_SHARE, largestChildShare(parts, Load::appends));
-        put(Figure.LARGEST_CHILD_BYTE_SHARE, largestChildShare(parts, Load::bytesIn));
-        put(Figure.LARGEST_CHILD_READ_SHARE, largestChildShare(parts, Load::reads));
+        put(
+                Figure.TOPICS_READ_TWICE,
+                all.stream().mapToLong(SplitHistory::topicsLostWithDestinations).sum());
+        Set<Long> judged = loaded.stream().map(SplitHistory::id).collect(Collectors.toSet());
+        List<Findings.ChildTraffic> children = parts.stream()
+                .flatMap(part -> part.childTraffic().stream())
+                .filter(child -> judged.contains(child.split()))
+                .toList();
+        put(Figure.LARGEST_CHILD_SHARE, largestChildShare(children, Load::appends));
+        put(Figure.LARGEST_CHILD_BYTE_SHARE, largestChildShare(children, Load::bytesIn));
+        put(Figure.LARGEST_CHILD_READ_SHARE, largestChildShare(children, Load::reads));
     }
 
-    private static double largestChildShare(List<Findings> parts, ToDoubleFunction<Load> amount) {
-        Map<Long, Map<Long, Double>> bySplitAndChild = parts.stream()
-                .flatMap(part -> part.childTraffic().stream())
+    private boolean isCommanded(SplitHistory story) {
+        return run.splits().stream().anyMatch(command -> command.id() == story.id());
+    }
+
+    /** Writing the topics' history and reading it back are other loads, to which Cleave may answer too. */
+    private boolean isUnderTheWorkloadsLoad(SplitHistory story) {
+        return isCommanded(story)
+                || (story.isPolicys() && story.beganAt() >= timeline.warmupStart && story.beganAt() < run.trafficEnd());
+    }
+
+    private static double largestChildShare(List<Findings.ChildTraffic> traffic, ToDoubleFunction<Load> amount) {
+        Map<Long, Map<Long, Double>> bySplitAndChild = traffic.stream()
                 .collect(Collectors.groupingBy(
                         Findings.ChildTraffic::split,
                         Collectors.toMap(
@@ -165,13 +196,13 @@ final class Figures {
         if (since == RunRecord.NEVER) {
             return Double.NaN;
         }
-        double before = get(Figure.BEFORE_P99_MS);
+        double before = timeline.undisturbedP99();
         double limit = Double.isNaN(before) ? CALM_FLOOR_MS : Math.max(CALM_FLOOR_MS, 2 * before);
         double from = timeline.secondsAt(since);
         int calm = 0;
         for (int second = (int) from; second < timeline.rows.size(); second++) {
             Timeline.Row row = timeline.rows.get(second);
-            calm = row.p99() >= limit || row.allP99() >= limit ? 0 : calm + 1;
+            calm = row.p99() >= limit || row.allP99() >= limit || row.due() == 0 ? 0 : calm + 1;
             if (calm == CALM_SECONDS) {
                 return Math.max(0, second + 1 - CALM_SECONDS - from);
             }
