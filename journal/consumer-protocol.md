@@ -62,6 +62,7 @@ It ran both clients on real processes through 14 faults, 3 full restarts and 181
 | With a move every 6 s, dead members left 41 partitions unread for 216 s. | Each new coordinator gave everybody a whole session, in the classic protocol too. I had seen that, and guessed that moves would be too rare. | `RollCall` stores how long a new coordinator has waited. It begins after 4 s, so a healthy group's move stores nothing. |
 | A leave just after a move was lost. | Clients don't repeat one. | The former owner passes it on, in both protocols. |
 | librdkafka could neither commit nor learn its assignment for 114 s. | It gives a heartbeat up after one interval, which was 200 ms in a rebalance, and the answer waited behind a commit that is held for 1 s after each reconnection. | Only members that hold nothing get the short interval. |
+| A group skipped the first 25 records of a topic that was made anew. | A commit names its topic only by name, and the holder of the deleted one committed its position. | A commit counts only for the life that the roster shares out. |
 
 ## What is open
 

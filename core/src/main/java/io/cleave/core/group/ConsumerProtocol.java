@@ -18,6 +18,7 @@ import io.cleave.core.group.roster.Roster;
 import io.cleave.core.group.roster.RosterChange.PutSeat;
 import io.cleave.core.group.roster.RosterChange.PutSubscription;
 import io.cleave.core.group.roster.Seat;
+import io.cleave.core.group.roster.SharedTopic;
 import io.cleave.core.group.roster.SharedTopic.Slot;
 import io.cleave.core.group.roster.Subscription;
 import io.cleave.core.ring.TopicId;
@@ -135,6 +136,14 @@ final class ConsumerProtocol implements Membership {
         return seat.presence() == ACTIVE && (sender.generation() == seat.epoch() || hasHeldAll)
                 ? GroupError.NONE
                 : GroupError.STALE_MEMBER_EPOCH;
+    }
+
+    @Override
+    public boolean readsAnotherLife(OffsetKey key, CommittedOffset offset) {
+        SharedTopic shared = roster.topic(key.topic());
+        return shared != null
+                && offset.topicLife() != CommittedOffset.ANY_LIFE
+                && offset.topicLife() != shared.id().life();
     }
 
     @Override

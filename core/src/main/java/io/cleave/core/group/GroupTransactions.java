@@ -8,6 +8,7 @@ import io.cleave.core.group.GroupResponse.Fetched;
 import io.cleave.core.ring.TransactionRef;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -40,7 +41,7 @@ final class GroupTransactions {
     }
 
     GroupError commit(CommitInTransaction request) {
-        GroupError error = mayCommit(request.sender(), request.offsets().keySet());
+        GroupError error = mayCommit(request.sender(), request.offsets());
         if (error != GroupError.NONE || request.offsets().isEmpty()) {
             return error;
         }
@@ -75,14 +76,20 @@ final class GroupTransactions {
     }
 
     /** A producer from before KIP-447 names no member. One that does may commit during a rebalance, as in Kafka. */
-    private GroupError mayCommit(Sender sender, Set<OffsetKey> keys) {
+    private GroupError mayCommit(Sender sender, Map<OffsetKey, CommittedOffset> offsets) {
+        // Such an offset can't be stored, and without it the transaction's input could be read again.
+        if (offsets.entrySet().stream()
+                .anyMatch(each -> membership.get().readsAnotherLife(each.getKey(), each.getValue()))) {
+            return GroupError.ILLEGAL_GENERATION;
+        }
         if (sender.generation() < 0
                 && sender.memberId().isEmpty()
                 && (sender.instanceId().isEmpty() || group.state() == GroupState.EMPTY)) {
             return GroupError.NONE;
         }
-        GroupError error =
-                editor.exists ? membership.get().checkCommitter(sender, keys) : GroupError.ILLEGAL_GENERATION;
+        GroupError error = editor.exists
+                ? membership.get().checkCommitter(sender, offsets.keySet())
+                : GroupError.ILLEGAL_GENERATION;
         // Producers know only the classic protocol's errors.
         return error == GroupError.STALE_MEMBER_EPOCH ? GroupError.ILLEGAL_GENERATION : error;
     }

@@ -61,6 +61,10 @@ final class Offsets {
         boolean addsKeys = false;
         boolean lengthensMetadata = false;
         for (var each : offsets.entrySet()) {
+            if (membership.get().readsAnotherLife(each.getKey(), each.getValue())) {
+                // It is a position in a deleted topic, and would make the group skip the new one's first records.
+                continue;
+            }
             PutOffset change = new PutOffset(
                     each.getKey(),
                     withEarlierEnds(sender, each.getKey(), each.getValue()),

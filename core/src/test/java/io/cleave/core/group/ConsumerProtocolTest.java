@@ -223,6 +223,21 @@ class ConsumerProtocolTest {
     }
 
     @Test
+    void aPositionInADeletedTopicIsNotStoredForItsNextLife() {
+        Member member = settled(new Member("member", ""));
+        topics.put("t", new TopicInfo("t", 2, 1));
+        var asLookedUp = Map.of(new OffsetKey("t", 0), new CommittedOffset(25, -1, "", 2));
+
+        assertThat(ask(new GroupRequest.CommitOffsets(ID, member.sender(member.epoch), asLookedUp)))
+                .isEqualTo(NONE);
+        assertThat(replayed.offsets()).isEmpty();
+
+        settled(member);
+        ask(new GroupRequest.CommitOffsets(ID, member.sender(member.epoch), asLookedUp));
+        assertThat(replayed.offsets()).hasSize(1);
+    }
+
+    @Test
     void theFindingsOfAnEarlierSurveyTakeNoTopicAway() {
         Member member = settled(new Member("member", ""));
         pass(10_000);
