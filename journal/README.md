@@ -65,7 +65,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Planned moves reorder the records of a Java producer with `acks=1`](bugs/java-acks-one-reorders-in-moves.md) | partly fixed |
 | [Another producer's timestamp makes a new batch look like a renumbered one](bugs/new-record-called-renumbered.md) | partly fixed |
 | [Batches between two lost stretches of a log are lost too, if nothing shows their topic's life](bugs/batches-of-no-known-life.md) | partly fixed |
-| [A machine that is slow but still heard keeps its partitions](bugs/slow-machine-keeps-its-partitions.md) | partly fixed |
+| [A machine that is slow but still heard keeps its partitions](bugs/slow-machine-keeps-its-partitions.md) | fixed |
 | [Sarama skipped records after a rejoin in its group's first seconds, or with a shared client](bugs/sarama-skips-after-early-rejoin.md) | partly fixed |
 | [In a tier of gateways, lists of groups hang or have each group twice](bugs/tier-breaks-group-lists.md) | partly fixed |
 | [Java's clients before 4.0 never move to another gateway](bugs/tier-strands-spring.md) | open |
@@ -97,7 +97,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A confirmed edit of `cleanup.policy` is dropped beside another](bugs/concurrent-policy-edit-lost.md) | fixed |
 | [A home that is cut off from the other nodes keeps its kafkajs clients](bugs/cut-off-home-strands-kafkajs.md) | fixed |
 | [A short cut leaves kafkajs without a home, and a later move loses records](bugs/kafkajs-without-a-home.md) | fixed |
-| [A rolling restart makes Sarama store a record twice](bugs/stopped-home-repeats-sarama.md) | open |
+| [A rolling restart makes Sarama store a record twice](bugs/stopped-home-repeats-sarama.md) | fixed |
 | [A Java producer's sends hang after a slow failover](bugs/java-producer-strands-sends.md) | fixed |
 | [A Sarama group that begins at the oldest record could be given the end as its starting point](bugs/oldest-group-starts-at-end.md) | fixed |
 | [A secret that is given in the wrong place can be repeated in the complaint](bugs/complaints-quote-secrets.md) | fixed |

@@ -132,6 +132,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
                 .withRelayBytes(Limits.ofThisMachine(config.flag(Setting.SMALL)).relayedRequestBytes());
         node = new Node(info, settings, environment);
         logs.showDiskTo(node.stages());
+        node.stages().watchCpu(new ProcessCpu()::busyPercent);
         monitor = new NodeMonitor(node, gate);
         endOffsets = new EndOffsets(thread, process.peers(), process.tables()::current);
         groupLag = new GroupLagMonitor(
@@ -223,6 +224,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
                     "stops without handing over: no lease holder answers, too few nodes stay, or {} ran out",
                     Setting.STOP_TIMEOUT.key());
         }
+        front.finishWithClients();
     }
 
     public boolean diskHangs() {

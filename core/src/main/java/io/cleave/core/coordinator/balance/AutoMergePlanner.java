@@ -1,29 +1,37 @@
 package io.cleave.core.coordinator.balance;
 
+import io.cleave.core.coordinator.membership.SlowNodes;
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.coordinator.request.PolicyVerdict;
 import io.cleave.core.coordinator.state.PartitionLoads;
 import io.cleave.core.coordinator.state.TableIndex;
 import io.cleave.core.coordinator.state.TermClock;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.table.Child;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Policy;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * The half of the policy that merges. It only undoes splits: it never joins parts of two of the ranges that the ring
- * was seeded with, or a quiet night would leave one partition on one node.
+ * was seeded with, or a quiet night would leave one partition on one node. Unless an operator has set a limit, it undoes only the
+ * policy's own.
  */
 final class AutoMergePlanner {
     private static final int TOPICS_PER_SECOND = 20_000;
-    private static final int MAX_DOUBLINGS = 5;
+    private static final int MAX_DOUBLINGS = 8;
 
     /** A split this soon after a merge shows that the merge was a mistake. */
     private static final int REGRET_IN_COOLDOWNS = 4;
@@ -31,7 +39,18 @@ final class AutoMergePlanner {
     /** The last merge in one seeded range, and how often in a row such merges have been regretted. */
     private record Past(long mergedAt, int regrets) {}
 
+    /** Two of its own pieces are cold while their owners together use no more of a CPU than this. */
+    private static final int MOST_BUSY_PERCENT = 40;
+
+    /** Each piece is one more that can meet a slow machine, so its own wait only for this share of the cooldown. */
+    private static final int SOONER = 20;
+
+    private static final double LIGHTER = 0.75;
+    private static final double TELLING_SLOW_SHARE = 0.02;
+
+    private final int leastLoad;
     private final TermClock time;
+    private final SlowNodes slowNodes;
     private final PartitionLoads loads;
 
     /** Each pair goes by its lower partition. */
@@ -39,8 +58,19 @@ final class AutoMergePlanner {
 
     private final Map<Integer, Past> pasts = new HashMap<>();
 
-    AutoMergePlanner(TermClock time, PartitionLoads loads) {
+    /** The first hashes of the pieces that the policy has cut off. A new lease holder knows those of the splits that the table lists. */
+    private final SortedSet<Long> ownCuts = new TreeSet<>();
+
+    /** For each seeded range, the appends a second of what the policy last split there. */
+    private final Map<Integer, Double> splitAt = new HashMap<>();
+
+    private final Queue<Split> started = new ArrayDeque<>();
+    private boolean hasInherited;
+
+    AutoMergePlanner(int leastLoad, TermClock time, SlowNodes slowNodes, PartitionLoads loads) {
+        this.leastLoad = leastLoad;
         this.time = time;
+        this.slowNodes = slowNodes;
         this.loads = loads;
     }
 
@@ -48,17 +78,22 @@ final class AutoMergePlanner {
     List<PolicyVerdict> look(TableIndex index, long passedMs) {
         Table table = index.table();
         streaks.follow(index);
-        if (table.policy().mergeBelow() == 0) {
+        followCuts(table);
+        Policy policy = table.policy();
+        if (policy.hasLimits() && policy.mergeBelow() == 0) {
             return List.of(PolicyVerdict.nothing("merging is off"));
         }
         List<PolicyVerdict> verdicts = new ArrayList<>();
         Set<Long> taken = new HashSet<>();
-        for (int i = 1; i < table.partitions().size(); i++) {
-            Partition lower = table.partitions().get(i - 1);
-            Partition upper = table.partitions().get(i);
-            if (seededRange(lower.range().first(), table)
-                    == seededRange(upper.range().last(), table)) {
-                boolean cold = heatOf(lower, upper) < table.policy().mergeBelow();
+        for (long cut : policy.hasLimits() ? allCuts(table) : ownCuts) {
+            Partition lower = table.partitionOf(cut - 1);
+            Partition upper = table.partitionOf(cut);
+            if (!lower.equals(upper)
+                    && seededRange(lower.range().first(), table)
+                            == seededRange(upper.range().last(), table)) {
+                boolean cold = isCold(lower, upper, table)
+                        && !policy.isPinned(lower.range())
+                        && !policy.isPinned(upper.range());
                 // A merge is never urgent, so any warmth starts the wait again.
                 streaks.add(lower, cold ? passedMs : -streaks.of(lower), timeoutMs(lower, table));
                 if (cold && !taken.contains(lower.id()) && index.isFree(lower) && index.isFree(upper)) {
@@ -67,19 +102,71 @@ final class AutoMergePlanner {
                 }
             }
         }
-        return verdicts.isEmpty()
+        return verdicts.isEmpty() && policy.hasLimits()
                 ? List.of(PolicyVerdict.nothing("nothing to merge: no two idle parts of a split have under %s together"
-                        .formatted(PolicyVerdict.rate(table.policy().mergeBelow()))))
+                        .formatted(PolicyVerdict.rate(policy.mergeBelow()))))
                 : verdicts;
     }
 
+    void noteStarted(Split split) {
+        started.add(split);
+    }
+
+    private void followCuts(Table table) {
+        if (!hasInherited) {
+            hasInherited = true;
+            table.splits().stream().filter(Split::isPolicys).forEach(split -> ownCuts.addAll(cutsOf(split)));
+        }
+        for (Split split = started.poll(); split != null; split = started.poll()) {
+            ownCuts.addAll(cutsOf(split));
+            noteRegret(split, table);
+        }
+        List<Long> coming = table.openSplits().stream()
+                .flatMap(split -> cutsOf(split).stream())
+                .toList();
+        ownCuts.removeIf(cut -> table.partitionOf(cut).range().first() != cut && !coming.contains(cut));
+    }
+
+    private static List<Long> cutsOf(Split split) {
+        return split.children().stream()
+                .skip(1)
+                .map(child -> child.range().first())
+                .toList();
+    }
+
+    private static List<Long> allCuts(Table table) {
+        return table.partitions().stream()
+                .skip(1)
+                .map(partition -> partition.range().first())
+                .toList();
+    }
+
+    private boolean isCold(Partition lower, Partition upper, Table table) {
+        if (table.policy().hasLimits()) {
+            return heatOf(lower, upper) < table.policy().mergeBelow();
+        }
+        int busyPercent = Stream.of(lower.owner(), upper.owner())
+                .distinct()
+                .mapToInt(owner -> slowNodes.strainOf(owner).busyPercent())
+                .sum();
+        // What was cut for its bytes or its waits shows in no CPU, so the pair must also be lighter than what was too
+        // much.
+        double tooMuch = splitAt.getOrDefault(seededRange(upper.range().first(), table), Double.MAX_VALUE);
+        return heatOf(lower, upper) < leastLoad
+                || (busyPercent <= MOST_BUSY_PERCENT && heatOf(lower, upper) < LIGHTER * tooMuch);
+    }
+
     /** Heat that comes and goes would be split and merged for ever, so each regretted merge doubles the next wait. */
-    void noteStarted(Split split, Table table) {
+    private void noteRegret(Split split, Table table) {
         int range = seededRange(split.children().get(0).range().first(), table);
         Past past = pasts.get(range);
+        if (split.kind() == Split.Kind.SPLIT) {
+            splitAt.put(
+                    range, split.children().stream().mapToDouble(Child::load).sum());
+        }
         if (split.kind() == Split.Kind.MERGE) {
             pasts.put(range, new Past(time.now(), past == null ? 0 : past.regrets()));
-        } else if (past != null && past.mergedAt() >= 0) {
+        } else if (split.kind() == Split.Kind.SPLIT && past != null && past.mergedAt() >= 0) {
             boolean regretted = time.since(past.mergedAt())
                     < REGRET_IN_COOLDOWNS * table.policy().cooldownMs();
             pasts.put(range, new Past(-1, regretted ? Math.min(MAX_DOUBLINGS, past.regrets() + 1) : 0));
@@ -94,7 +181,11 @@ final class AutoMergePlanner {
             return PolicyVerdict.nothing("%s, but have been cold for only %d s of %d"
                     .formatted(pair, streaks.of(lower) / 1000, timeoutMs / 1000));
         }
-        boolean lowerMoves = loads.of(lower).topics() < loads.of(upper).topics();
+        double lowerLessSteadyBy = slowNodes.slowShareOf(lower.owner().node())
+                - slowNodes.slowShareOf(upper.owner().node());
+        boolean lowerMoves = Math.abs(lowerLessSteadyBy) >= TELLING_SLOW_SHARE
+                ? lowerLessSteadyBy > 0
+                : loads.of(lower).topics() < loads.of(upper).topics();
         Split.Terms terms =
                 new Split.Terms(TOPICS_PER_SECOND, false, (lowerMoves ? upper : lower).id(), Policy.NAME, "");
         return new PolicyVerdict(
@@ -108,7 +199,8 @@ final class AutoMergePlanner {
 
     private long timeoutMs(Partition partition, Table table) {
         Past past = pasts.get(seededRange(partition.range().first(), table));
-        return table.policy().cooldownMs() << (past == null ? 0 : past.regrets());
+        return table.policy().cooldownMs() / (table.policy().hasLimits() ? 1 : SOONER)
+                << (past == null ? 0 : past.regrets());
     }
 
     private static int seededRange(long hash, Table table) {
