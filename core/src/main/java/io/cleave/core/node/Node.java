@@ -148,10 +148,10 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         return !knownCarriers.isEmpty() && knownCarriers.contains(hash);
     }
 
-    /** Until when the log's next write is put off, so that an append which comes earlier would only join it. */
-    public long gathersUntilNanos() {
+    /** For what its thread asks between two turns. Null while it has no incarnation. */
+    public @Nullable RequestHandler handler() {
         Owner current = owner();
-        return current == null ? Long.MIN_VALUE : current.state.log.gathersUntilNanos();
+        return current == null ? null : current.handler;
     }
 
     public Crowding crowding() {

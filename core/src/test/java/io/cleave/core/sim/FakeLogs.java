@@ -57,6 +57,9 @@ final class FakeLogs implements LogLayer {
 
     final FakeLosses losses = new FakeLosses();
 
+    /** Whether nobody can learn how far a live log is durable, which keeps destinations from following one. */
+    boolean hidesLiveEnds;
+
     /** The share of reads of records that take longer than a few short rounds of expiry. */
     double stalledReads;
 
@@ -232,6 +235,9 @@ final class FakeLogs implements LogLayer {
 
             @Override
             public CompletableFuture<Long> knownDurable(long logId) {
+                if (hidesLiveEnds) {
+                    return CompletableFuture.failedFuture(new IOException("no bookie answers"));
+                }
                 return remotely(host, life, () -> {
                     long durable = log(logId).durable;
                     boolean lagging = !wire.background().equals(BackgroundFaults.FAIR) && world.chance(0.3);

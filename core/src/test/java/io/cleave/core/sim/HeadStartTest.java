@@ -5,8 +5,6 @@ import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.protocol.Control;
-import io.cleave.core.protocol.Handover;
-import io.cleave.core.protocol.Message;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Phase;
@@ -15,6 +13,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The work that a failover is spared, or does ahead of time. The simulator's checks show that no append pays for it. */
 class HeadStartTest {
@@ -120,20 +120,16 @@ class HeadStartTest {
         });
     }
 
-    @Test
-    void aDestinationsHeirResumesItsCopyAfterCutover() {
+    @ParameterizedTest
+    @EnumSource(names = {"CUTOVER", "SERVING"})
+    void aDestinationsHeirReadsNothingOfALiveSourcesLog(ProtocolStep diesAt) {
         Scenario.busy(s -> {
-            s.startSplit(0, false);
-            s.runTo(ProtocolStep.CUTOVER);
+            s.startPulledSplit(0, false);
+            s.runTo(diesAt);
             s.destination().crash();
-            List<Message> sent = new ArrayList<>();
-            s.wire.tap(packet -> sent.add(packet.message()));
             s.awaitPhase(Phase.DONE);
 
-            assertThat(sent)
-                    .filteredOn(Handover.Pull.class::isInstance)
-                    .isNotEmpty()
-                    .allMatch(pull -> ((Handover.Pull) pull).since() > 0);
+            assertThat(s.cluster.fakeLogs().entriesRead(s.split().source())).isZero();
         });
     }
 }

@@ -2,8 +2,10 @@ package io.cleave.core.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.node.state.NodeSettings;
 import io.cleave.core.table.FormatLevel;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,23 +23,32 @@ class SimulationTest {
                 (seed, trace) -> tally.add(Simulation.run(seed, trace)));
         System.out.println(tally);
         if (!Seeds.isReplay()) {
-            assertThat(tally.seedsReaching).containsOnlyKeys(ProtocolStep.of(ClusterShape.plain()));
+            assertThat(tally.seedsReaching).containsOnlyKeys(ProtocolStep.values());
         }
     }
 
-    /** A tenth of the clusters begin at the level before, and so change their way among the faults. */
+    /** Owners rewrite one topic at a time, so that most who fail leave a log that continues another. */
     @Test
-    void continuingLogsKeepsEveryPromise() throws IOException {
-        Tally tally = new Tally();
-        Seeds.runAll(2_000, "mvn -pl core test -Dtest=SimulationTest#continuing*", (seed, trace) -> {
-            int level = seed % 10 == 0 ? FormatLevel.SIXTH : FormatLevel.newest();
-            tally.add(Simulation.run(seed, shape -> shape.continuingLogs().foundedAt(level), trace));
-        });
-        System.out.println(tally);
-        if (!Seeds.isReplay()) {
-            assertThat(tally.seedsReaching.keySet())
-                    .containsAll(ProtocolStep.of(ClusterShape.plain().continuingLogs()));
-        }
+    void slowRewritesKeepEveryPromise() throws IOException {
+        Seeds.runAll(
+                1000,
+                "mvn -pl core test -Dtest=SimulationTest#slow*",
+                (seed, trace) -> Simulation.run(seed, SimulationTest::rewritingSlowly, trace));
+    }
+
+    private static ClusterShape rewritingSlowly(ClusterShape shape) {
+        NodeSettings usual = shape.limits();
+        Duration linger = usual.linger().plusMillis(10);
+        return shape.withLimits(new NodeSettings(linger, 128 << 10, usual.checkpointAge(), 1));
+    }
+
+    /** Their new owners rewrite before they serve, until the level is raised among the faults. */
+    @Test
+    void clustersThatBeginWithoutContinuationsKeepEveryPromise() throws IOException {
+        Seeds.runAll(
+                300,
+                "mvn -pl core test -Dtest=SimulationTest#clusters*",
+                (seed, trace) -> Simulation.run(seed, FormatLevel.SIXTH, trace));
     }
 
     @Test

@@ -14,6 +14,9 @@ final class Archive {
     /** Until then a range that is on its way here from the live writer counts on the replay. */
     long neededUntilNanos = Long.MIN_VALUE;
 
+    /** The most entries that the writer has said to be durable. */
+    long saidDurable;
+
     boolean reading;
     boolean whole;
     boolean wasReadAhead;
@@ -27,6 +30,9 @@ final class Archive {
 
     /** Whether the replay was begun for just the ranges that are on their way here. */
     boolean isForIncoming;
+
+    /** Whether a follower or a warning has asked for it too. */
+    boolean isShared;
 
     Archive(Incarnation writer) {
         replay = new Replay(writer.logId(), List.of());
