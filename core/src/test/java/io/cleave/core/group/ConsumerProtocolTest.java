@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -144,6 +145,34 @@ class ConsumerProtocolTest {
     }
 
     @Test
+    void aGroupThatKeepsMovingLosesItsDeadMemberAndNoOther() {
+        Member live = new Member("live", "");
+        Member slow = new Member("slow", "");
+        settled(live, slow, new Member("dead", ""));
+
+        for (int second = 0; second < 60; second++) {
+            if (second % 6 == 0) {
+                coordinator = new GroupCoordinator(copyOf(replayed), true, new Random(second), nowNanos);
+            }
+            assertThat(live.beat()).isEqualTo(NONE);
+            if (second % 25 == 24) {
+                assertThat(slow.beat()).isEqualTo(NONE);
+            }
+            assertThat(replayed.members()).hasSize(second < 45 ? 3 : 2);
+            pass(1000);
+        }
+    }
+
+    @Test
+    void onlyAMemberThatCanHaveNoCommitUnderWayIsHurried() {
+        Member holder = settled(new Member("holder", ""));
+        Member newcomer = new Member("newcomer", "");
+
+        assertThat(ask(newcomer.request(0, null)).intervalMs()).isLessThan(1000);
+        assertThat(ask(holder.request(holder.epoch, null)).intervalMs()).isEqualTo(ConsumerProtocol.INTERVAL_MS);
+    }
+
+    @Test
     void aStaticMembersNextProcessGetsItsShareOnceItHasLeft() {
         Member other = new Member("other", "");
         Member old = settled(new Member("old", "instance"), other);
@@ -191,6 +220,35 @@ class ConsumerProtocolTest {
         assertThat(settled(member).assignment).isEqualTo(Map.of(anew.id(), List.of(0)));
         topics.clear();
         assertThat(settled(member).assignment).isEmpty();
+    }
+
+    @Test
+    void aPositionInADeletedTopicIsNotStoredForItsNextLife() {
+        Member member = settled(new Member("member", ""));
+        topics.put("t", new TopicInfo("t", 2, 1));
+        var asLookedUp = Map.of(new OffsetKey("t", 0), new CommittedOffset(25, -1, "", 2));
+
+        assertThat(ask(new GroupRequest.CommitOffsets(ID, member.sender(member.epoch), asLookedUp)))
+                .isEqualTo(NONE);
+        assertThat(replayed.offsets()).isEmpty();
+
+        settled(member);
+        ask(new GroupRequest.CommitOffsets(ID, member.sender(member.epoch), asLookedUp));
+        assertThat(replayed.offsets()).hasSize(1);
+    }
+
+    @Test
+    void theFindingsOfAnEarlierSurveyTakeNoTopicAway() {
+        Member member = settled(new Member("member", ""));
+        pass(10_000);
+        Survey slow =
+                Objects.requireNonNull(ask(member.request(member.epoch, null)).survey());
+        pass(31_000);
+        assertThat(ask(member.request(member.epoch, null)).survey()).isNotNull();
+
+        ask(new Survey.Findings(ID, slow.ticket(), Map.of(), Set.of("t"), Map.of(), Set.of()));
+
+        assertThat(coordinator.group().state()).isEqualTo(GroupState.STABLE);
     }
 
     @Test
