@@ -631,4 +631,4 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [On full disks, Spring's and kafkajs's groups stopped reading](bugs/full-disks-stop-groups.md) | partly fixed |
 | [A failed TLS handshake ended a store member that had just started](bugs/failed-handshake-ends-store.md) | fixed |
 | [Members lost their records at the cluster's retention, whatever their carrier's](bugs/members-ignore-carriers-retention.md) | fixed |
-| [A topic that couldn't be secured served records beyond its retention](bugs/unsecured-topic-outlasts-retention.md) | open |
+| [A topic that couldn't be secured served records beyond its retention](bugs/unsecured-topic-outlasts-retention.md) | fixed |

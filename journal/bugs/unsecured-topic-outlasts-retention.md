@@ -1,6 +1,6 @@
 # A topic that couldn't be secured served records beyond its retention
 
-Status: open.
+Status: fixed.
 
 **Found by** `ErasureSimulationTest#faults*`, in 2 of 100 seeds. The build runs 6.
 
@@ -11,8 +11,9 @@ One failed read fails that whole rewrite. In both seeds it failed again and agai
 
 **Tried.** Closer marks of age changed nothing.
 
-**A fix** would store the ages as soon as `AgesInLogs` has found them, and trim by them before the topic is secured. A rewrite could also repeat a failed read instead of starting again.
+**Fix.** When securing fails, the topic keeps the ages that were found, or begins to count from nothing if none were, and its owner trims by them. Each later try adds what it finds (`RecordAges.learn`).
+A step of `AgesInLogs` that fails is tried once more, so that one failed read doesn't cost the other steps.
 
-**Test.** `RetentionChangeTest.aTopicThatCannotBeSecuredStillLosesItsOldRecords`.
+**Test.** `RetentionChangeTest.aTopicThatCannotBeSecuredStillLosesItsOldRecords`. With the new hand-over, `ErasureSimulationTest#faults*` failed in 3 of 200 seeds before, and in none of 500 after.
 
-Known issue: A topic that has just become kept serves records beyond the cluster's or its family's retention for as long as its first rewrite fails. Delete those records by hand.
+**Cost.** The topic is written once for each failed try that has found its ages.

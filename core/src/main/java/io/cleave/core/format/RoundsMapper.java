@@ -12,6 +12,8 @@ import io.cleave.core.table.Change;
 import io.cleave.core.table.LogCut;
 import io.cleave.core.table.Rounds;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** The rounds of expiry in the table, in commits and in owners' reports, to and from their schemas. */
 final class RoundsMapper {
@@ -69,6 +71,13 @@ final class RoundsMapper {
                 .setFleetingBytes(sweep.fleetingBytes())
                 .setKeepsNothing(sweep.keepsNothing())
                 .addAllStuckIn(sweep.stuckIn())
+                .setWritesPacks(sweep.packs().areWritten())
+                .addAllPacksNeededFrom(new TreeMap<>(sweep.packs().neededFrom())
+                        .entrySet().stream()
+                                .map(need -> frontOf(need.getKey(), need.getValue()))
+                                .toList())
+                .addAllEndedPacks(toProto(swept.wish().endedPacks()))
+                .setUploadsPacks(swept.wish().uploadsPacks())
                 .addAllForAge(toProto(swept.wish().forAge()))
                 .addAllForSize(toProto(swept.wish().forSize()))
                 .addAllRemovedLogs(swept.wish().removedLogs())
@@ -88,11 +97,20 @@ final class RoundsMapper {
                         proto.getKeptBytes(),
                         proto.getFleetingBytes(),
                         proto.getKeepsNothing(),
-                        List.copyOf(proto.getStuckInList())),
+                        List.copyOf(proto.getStuckInList()),
+                        new Sweep.Packs(
+                                proto.getWritesPacks(),
+                                proto.getPacksNeededFromList().stream()
+                                        .collect(Collectors.toMap(
+                                                TableProto.LogFront::getLogId,
+                                                TableProto.LogFront::getBelow,
+                                                Math::min)))),
                 new ExpiryWish(
                         cutOf(proto.getForAgeList()),
                         cutOf(proto.getForSizeList()),
-                        List.copyOf(proto.getRemovedLogsList())));
+                        List.copyOf(proto.getRemovedLogsList()),
+                        cutOf(proto.getEndedPacksList()),
+                        proto.getUploadsPacks()));
     }
 
     static ControlProto.RetentionPledge toProto(Control.RetentionPledge pledge) {
@@ -109,12 +127,11 @@ final class RoundsMapper {
     }
 
     private static List<TableProto.LogFront> toProto(LogCut cut) {
-        return map(
-                cut.fronts(),
-                front -> TableProto.LogFront.newBuilder()
-                        .setLogId(front.logId())
-                        .setBelow(front.below())
-                        .build());
+        return map(cut.fronts(), front -> frontOf(front.logId(), front.below()));
+    }
+
+    private static TableProto.LogFront frontOf(long logId, long below) {
+        return TableProto.LogFront.newBuilder().setLogId(logId).setBelow(below).build();
     }
 
     private static LogCut cutOf(List<TableProto.LogFront> fronts) {

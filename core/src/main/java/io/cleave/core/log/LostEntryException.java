@@ -1,6 +1,6 @@
 package io.cleave.core.log;
 
-import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.PackTiers;
 import org.jspecify.annotations.Nullable;
 
 /** No copy of an entry is left, and an operator has given up the disks that held it. It is not worth waiting for. */
@@ -9,7 +9,7 @@ public final class LostEntryException extends RuntimeException {
 
     public LostEntryException(long logId, long entry) {
         super(
-                "entry " + entry + " of log " + Incarnation.ofLog(logId)
+                "entry " + entry + " of log " + PackTiers.nameOf(logId)
                         + " was on disks whose loss an operator accepted",
                 null,
                 false,

@@ -1,6 +1,6 @@
 package io.cleave.core.log;
 
-import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.PackTiers;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -18,7 +18,7 @@ public final class ReclaimedEntryException extends RuntimeException {
                                 + " newer backup, or go on without it with 'cleave node accept-loss %s'")
                         .formatted(
                                 entry,
-                                Incarnation.ofLog(logId),
+                                PackTiers.nameOf(logId),
                                 nodes.stream().map(String::valueOf).collect(Collectors.joining(" "))),
                 null,
                 false,

@@ -35,7 +35,7 @@ final class SweepReporter {
             return;
         }
         Sweep sweep = sweeps.get();
-        if (!table.rounds().gated() && !sweep.wantsGate()) {
+        if (!table.rounds().gated() && !sweep.wantsGate() && !sweep.packs().areWritten()) {
             return;
         }
         ExpiryWish wish = environment.logs().expiryWish();

@@ -2,6 +2,7 @@ package io.cleave.core.protocol;
 
 import io.cleave.core.ring.HashRange;
 import java.util.List;
+import java.util.Map;
 
 /**
  * How far an owner has got with the records that outlive their logs.
@@ -26,4 +27,26 @@ public record Sweep(
         long keptBytes,
         long fleetingBytes,
         boolean keepsNothing,
-        List<Long> stuckIn) {}
+        List<Long> stuckIn,
+        Packs packs) {
+    /**
+     * @param areWritten whether its rewrites go to packs
+     * @param neededFrom by the id of a pack's log, the first entry that those ranges needed when they were swept
+     */
+    public record Packs(boolean areWritten, Map<Long, Long> neededFrom) {
+        public static final Packs NONE = new Packs(false, Map.of());
+    }
+
+    public Sweep(
+            long round,
+            List<HashRange> ranges,
+            boolean wantsGate,
+            String heldBy,
+            boolean lacksRoom,
+            long keptBytes,
+            long fleetingBytes,
+            boolean keepsNothing,
+            List<Long> stuckIn) {
+        this(round, ranges, wantsGate, heldBy, lacksRoom, keptBytes, fleetingBytes, keepsNothing, stuckIn, Packs.NONE);
+    }
+}

@@ -13,8 +13,7 @@ import io.cleave.core.topic.TopicMemory;
  * @param maxKeys how many keys a pass holds in memory at a time
  * @param memoryBytes for all of a node's rewrites together
  * @param packs whether copies go to logs that last as long as their records, so that they aren't copied again in every reclaim
- *     age. It is off because only the simulator has such logs so far. Turn it on once the built-in engine has them: see
- *     journal/packing.md
+ *     age. The server's {@code Packing} says why it is off
  */
 public record RewriteLimits(
         int blockBytes,

@@ -1,5 +1,9 @@
 package io.cleave.core.table;
 
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+
 /**
  * Names the logs that hold only rewritten records. An incarnation has one for each <i>tier</i> that it uses, and a tier says how
  * long a log's entries stay. That is only a hint: whoever still needs an entry then moves it on, as from any other log.
@@ -13,6 +17,7 @@ public final class PackTiers {
     private static final int HIGHEST = 255;
     private static final int SHIFT = 55;
     private static final double SHORTEST_MS = 1000;
+    private static final int GRAINS_PER_STAY = 32;
 
     private PackTiers() {}
 
@@ -24,8 +29,48 @@ public final class PackTiers {
         return logId < 0 ? NONE : (int) (logId >> SHIFT);
     }
 
+    public static boolean isPack(long logId) {
+        return of(logId) != NONE;
+    }
+
     static long withoutTier(long logId) {
         return logId - ((long) of(logId) << SHIFT);
+    }
+
+    /** One node's logs of one tier follow each other, and so do their ledgers. Nothing orders one such series with another. */
+    public static int seriesOf(long logId) {
+        return series(Incarnation.ofLog(logId).node(), of(logId));
+    }
+
+    public static int series(int node, int tier) {
+        return tier << Short.SIZE | node;
+    }
+
+    /** For messages. */
+    public static String nameOf(long logId) {
+        return Incarnation.ofLog(logId) + (isPack(logId) ? " (packs of tier " + of(logId) + ")" : "");
+    }
+
+    /** Only archives lead into a pack, so no heir reads one. */
+    public static boolean mayReplay(long logId, Table table) {
+        return !isPack(logId) && table.mayReplay(Incarnation.ofLog(logId));
+    }
+
+    /** What the logs of that tier go by in place of the cluster's retention. */
+    public static Retention retentionOf(int tier, Table table) {
+        return tier == NONE
+                ? table.logRetention()
+                : new Retention(
+                        table.reclaimAgeMsOf((long) tier << SHIFT),
+                        table.retention().maxBytes());
+    }
+
+    /** How much time one of a tier's ledgers or files usually spans. */
+    public static Duration grainOf(int tier, Table table) {
+        Retention retention = retentionOf(tier, table);
+        return tier == NONE
+                ? retention.grain()
+                : Collections.min(List.of(retention.grain(), retention.age().dividedBy(GRAINS_PER_STAY)));
     }
 
     public static long lifeMs(int tier) {

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 
 /** Finds how old a topic's records have become in their logs, so that the count doesn't begin again when the topic becomes kept. */
 public final class AgesInLogs {
@@ -32,10 +33,11 @@ public final class AgesInLogs {
                         () -> oldBefore[0] > view.tailStart() && step[0] < STEPS_IN_RETENTION,
                         () -> {
                             long ageMs = retentionMs * ++step[0] / STEPS_IN_RETENTION;
-                            return view.tailStartUnder(
-                                            logs,
-                                            logId ->
-                                                    agedEntries.apply(logId).thenApply(aged -> aged.applyAsLong(ageMs)))
+                            Supplier<CompletableFuture<Long>> search = () -> view.tailStartUnder(
+                                    logs, logId -> agedEntries.apply(logId).thenApply(aged -> aged.applyAsLong(ageMs)));
+                            // One failed read among so many would otherwise cost all that was found.
+                            return search.get()
+                                    .exceptionallyComposeAsync(failure -> search.get(), worker)
                                     .thenAccept(offset -> {
                                         oldBefore[0] = Math.min(oldBefore[0], offset);
                                         if (oldBefore[0] > view.tailStart()) {

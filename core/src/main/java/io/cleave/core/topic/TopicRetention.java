@@ -74,10 +74,16 @@ public final class TopicRetention {
     }
 
     /** For a topic whose records have so far aged with their logs. It must then be written whole. */
-    public static void takeOverAges(Topic topic, RecordAges ages) {
-        if (topic.ages == null && topic.mayHaveRecords() && !topic.settings.hasOwnRetention()) {
-            topic.ages = ages;
+    public static void takeOverAges(Topic topic, RecordAges ages, long nowNanos) {
+        if (topic.mayHaveRecords() && !topic.settings.hasOwnRetention()) {
+            RecordAges counted = topic.ages == null ? new RecordAges() : topic.ages;
+            counted.learn(ages, nowNanos);
+            topic.ages = counted;
         }
+    }
+
+    public static boolean hasAges(Topic topic) {
+        return topic.ages != null;
     }
 
     /**

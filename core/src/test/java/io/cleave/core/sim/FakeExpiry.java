@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 
 /**
- * Drops the oldest entries of {@link FakeLogs} by the server's rules: when they are old enough, no heir needs them, and the
+ * Drops the oldest entries of {@link FakeLogs} by the server's rules: when they are old enough or in a pack, no heir needs them, and the
  * committed table allows it. Nothing expires until it is started.
  */
 final class FakeExpiry {
@@ -144,6 +144,7 @@ final class FakeExpiry {
     private void pass(Cluster cluster) {
         Table table = cluster.store.table();
         Map<Long, Long> wanted = new HashMap<>();
+        Map<Long, Long> ended = new HashMap<>();
         List<Long> removed = new ArrayList<>();
         writtenAt.forEach((logId, times) -> {
             boolean mayBeReplayed = table.mayReplay(Incarnation.ofLog(logId));
@@ -155,6 +156,10 @@ final class FakeExpiry {
                 old++;
             }
             wanted.put(logId, old > firstKept(logId) ? old : 0);
+            if (PackTiers.isPack(logId)) {
+                ended.put(logId, needed > firstKept(logId) ? needed : 0);
+                old = table.rounds().gated() ? needed : 0;
+            }
             long unpinned = Math.min(old, pinned.getOrDefault(logId, old));
             dropBelow(logId, Math.min(unpinned, table.rounds().droppableBelow(logId)));
             if (!mayBeReplayed
@@ -163,7 +168,7 @@ final class FakeExpiry {
                 removed.add(logId);
             }
         });
-        wish = new ExpiryWish(LogCut.below(wanted), LogCut.NONE, removed);
+        wish = new ExpiryWish(LogCut.below(wanted), LogCut.NONE, removed, LogCut.below(ended), false);
         world.after(world.between(10 * World.MS, LONGEST_PAUSE), () -> pass(cluster));
     }
 

@@ -45,7 +45,7 @@ import java.util.function.Supplier;
  * of durability can arrive after the close, and a writer learns that it is fenced only by writing, if at all. It also
  * checks the callers' side of the contract.
  */
-final class FakeLogs implements LogLayer {
+final class FakeLogs implements LogLayer, KeptTopic.Readers {
 
     /** These are only what a test has put in. */
     final Map<Host, KnownStarts> knownStarts = new HashMap<>();
@@ -364,7 +364,8 @@ final class FakeLogs implements LogLayer {
     }
 
     /** The same, and without all that has been released by now. */
-    LogReader unreleased() {
+    @Override
+    public LogReader unreleased() {
         return readerWithout(committed.get().rounds().released());
     }
 
@@ -374,7 +375,8 @@ final class FakeLogs implements LogLayer {
         return readerFrom(logId -> starts.getOrDefault(logId, 0L));
     }
 
-    LogReader readerFrom(LongUnaryOperator starts) {
+    @Override
+    public LogReader readerFrom(LongUnaryOperator starts) {
         return new InstantReads(this, starts);
     }
 

@@ -5,6 +5,7 @@ import static io.cleave.core.sim.World.SECOND;
 
 import io.cleave.core.Futures;
 import io.cleave.core.archive.Archive;
+import io.cleave.core.archive.Extent;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.protocol.TopicOrder;
@@ -29,7 +30,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +50,8 @@ final class KeptTopic {
     private final Client client;
     private final PartitionRef ref;
     private final KeptRecords records;
+    private final Readers readers;
+    private final long lastingMs;
     private final int keys;
     private final long gap;
     private final boolean deletesRecords;
@@ -61,9 +66,25 @@ final class KeptTopic {
     private long keptSince = Long.MAX_VALUE;
     private boolean knowsItsStart;
     private List<StoredBatch> lastRead = List.of();
+    private @Nullable TopicView lastView;
     private long lastAskedAt;
 
+    /** Gives readers that answer at once. */
+    interface Readers {
+        /** Without all that has been released so far. */
+        LogReader unreleased();
+
+        LogReader readerFrom(LongUnaryOperator starts);
+    }
+
     KeptTopic(Cluster cluster, String topic) {
+        this(cluster, topic, cluster.fakeLogs(), 0);
+    }
+
+    /** @param lastingMs if positive, the retention that it has from its creation on, and that is longer than the cluster's */
+    KeptTopic(Cluster cluster, String topic, Readers readers, long lastingMs) {
+        this.readers = readers;
+        this.lastingMs = lastingMs;
         this.cluster = cluster;
         world = cluster.world;
         client = new Client(cluster);
@@ -73,7 +94,7 @@ final class KeptTopic {
         gap = world.between(20 * MS, 2 * SECOND);
         deletesRecords = world.chance(0.2);
         drawSettings();
-        if (world.chance(0.5)) {
+        if (lastingMs > 0 || world.chance(0.5)) {
             order = TopicOrder.of(TopicAction.CREATE, ref)
                     .with(edit().applyTo(TopicSettings.NONE))
                     .wantingTicket();
@@ -89,6 +110,33 @@ final class KeptTopic {
 
     long recordsWritten() {
         return records.end();
+    }
+
+    /** Reads the archive of the last view through a real log. */
+    CompletableFuture<?> readArchive(LogReader logs) {
+        return lastView instanceof KeptView kept ? readArchive(kept, logs) : CompletableFuture.completedFuture(null);
+    }
+
+    private static CompletableFuture<?> readArchive(KeptView kept, LogReader logs) {
+        Extent root = kept.archive().root();
+        if (root == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        var reader = kept.archiveIn(logs);
+        return reader.blocksFrom(List.of(root), 0, Long.MAX_VALUE)
+                .thenCompose(blocks -> Futures.all(blocks, block -> reader.batchesOf(block, Long.MAX_VALUE)));
+    }
+
+    void deleteAll() {
+        records.deletedBefore = records.end();
+        repeat(
+                SECOND,
+                (node, broker) -> broker.deleteRecords(
+                        Broker.NO_RING, List.of(new RecordDeletion(ref, records.end())), results -> {}));
+    }
+
+    boolean isEmpty() {
+        return lastView != null && lastView.deletedBefore() == records.end();
     }
 
     void stopChanging() {
@@ -122,6 +170,10 @@ final class KeptTopic {
         settings.put("delete.retention.ms", Long.toString(records.tombstoneMs));
         settings.put("cleanup.policy", world.any(List.of("compact", "compact", "compact,delete", "delete")));
         records.retentionMs = world.chance(0.3) ? world.between(4000, 15_000) : KeptRecords.NEVER;
+        if (lastingMs > 0) {
+            records.retentionMs = lastingMs;
+            settings.put("cleanup.policy", world.chance(0.8) ? "delete" : "compact,delete");
+        }
         settings.put(
                 "retention.ms", records.retentionMs == KeptRecords.NEVER ? "-1" : Long.toString(records.retentionMs));
         if (world.chance(0.3)) {
@@ -199,7 +251,7 @@ final class KeptTopic {
         String shortest = Long.toString(KeptSimulationTest.LEAST_RETENTION_MS);
         if (shortest.equals(settings.get("retention.ms"))) {
             editLater(() -> settings.put("retention.ms", "-1"));
-        } else if (world.chance(0.15)) {
+        } else if (lastingMs == 0 && world.chance(0.15)) {
             // It stops being kept for a while.
             editLater(() -> {
                 records.retentionMs = KeptSimulationTest.LEAST_RETENTION_MS;
@@ -262,7 +314,7 @@ final class KeptTopic {
         if (askedAt <= keptSince) {
             return;
         }
-        LogReader logs = cluster.fakeLogs().unreleased();
+        LogReader logs = readers.unreleased();
         broker.readState(Broker.NO_RING, node.nanos(), List.of(ref), results -> {
             TopicView view = results.get(0).view();
             world.require(
@@ -271,6 +323,7 @@ final class KeptTopic {
             if (view != null) {
                 learnStart(view);
                 checkNeeds(view);
+                lastView = view;
                 lastRead = records.check(view, logs, askedAt);
                 lastAskedAt = askedAt;
             }
@@ -282,10 +335,7 @@ final class KeptTopic {
         if (view instanceof KeptView kept && kept.archive().root() != null) {
             Map<Long, Long> needs = kept.archive().needs().stream()
                     .collect(Collectors.toMap(Archive.Need::logId, Archive.Need::firstEntry));
-            var reader =
-                    kept.archiveIn(cluster.fakeLogs().readerFrom(logId -> needs.getOrDefault(logId, Long.MAX_VALUE)));
-            var all = reader.blocksFrom(List.of(kept.archive().root()), 0, Long.MAX_VALUE)
-                    .thenCompose(blocks -> Futures.all(blocks, block -> reader.batchesOf(block, Long.MAX_VALUE)));
+            var all = readArchive(kept, readers.readerFrom(logId -> needs.getOrDefault(logId, Long.MAX_VALUE)));
             world.require(!all.isCompletedExceptionally(), () -> ref + " needs more than " + kept.archive());
         }
     }

@@ -9,6 +9,7 @@ import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.MemberRules;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.Append;
+import io.cleave.core.topic.KeptView;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.StoredBatch;
 import io.cleave.core.topic.TopicView;
@@ -134,6 +135,8 @@ final class OrdinaryTopic {
             outages.put(world.now(), world.now() - lookedAt);
         }
         lookedAt = world.now();
+        world.trace(() -> "LOOK %s starts at %d, which is %d ms old, and is %s"
+                .formatted(ref, start, oldestAgeMs(), view instanceof KeptView ? "kept" : "not kept"));
         world.require(
                 start <= mayBeGone,
                 () -> "lost: %s starts at %d, though %d is still young".formatted(ref, start, mayBeGone));

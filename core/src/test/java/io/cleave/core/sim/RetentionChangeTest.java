@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cleave.core.coordinator.request.OperatorAnswer;
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.coordinator.request.OperatorRequest.SetRetention;
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Gossip;
@@ -148,9 +147,7 @@ class RetentionChangeTest {
             long start = startAfter(12, s);
             logs.unreadable.clear();
 
-            KnownBug.stillShows(
-                    "unsecured-topic-outlasts-retention",
-                    () -> assertThat(start).isPositive());
+            assertThat(start).isPositive();
             assertThat(startAfter(20, s)).isEqualTo(records);
         });
     }

@@ -27,6 +27,7 @@ import io.cleave.core.table.Retention;
 import io.cleave.core.topic.TopicMemory;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Continuing;
+import io.cleave.server.config.Packing;
 import io.cleave.server.config.Setting;
 import io.cleave.server.context.ProcessContext;
 import io.cleave.server.kafka.KafkaFront;
@@ -125,7 +126,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
                 .continuingLogs(Continuing.IS_ON)
                 .withRelayAbove(relayAbove(config))
                 .withRelayBytes(Limits.ofThisMachine(config.flag(Setting.SMALL)).relayedRequestBytes());
-        node = new Node(info, settings, environment);
+        node = new Node(info, settings.withRewrites(settings.rewrites().withPacks(Packing.isOn(config))), environment);
         logs.showDiskTo(node.stages());
         monitor = new NodeMonitor(node, gate);
         endOffsets = new EndOffsets(thread, process.peers(), process.tables()::current);

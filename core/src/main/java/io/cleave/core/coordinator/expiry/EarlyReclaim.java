@@ -62,7 +62,9 @@ final class EarlyReclaim {
 
     void adjust(CommitDraft draft, Table table) {
         // The gate is no sign of a kept topic, since it is also turned on as a precaution.
-        if (!reports.hasHeardOfKeptRecords() && table.rounds().earlyAgeMs() == 0) {
+        if (!reports.hasHeardOfKeptRecords()
+                && !reports.allWritePacks()
+                && table.rounds().earlyAgeMs() == 0) {
             return;
         }
         // Owners know what is live only once they have swept at the present age.
@@ -70,9 +72,14 @@ final class EarlyReclaim {
             return;
         }
         Collection<Control.PartitionLoad> measured = loads.all().values();
-        long wantedMs = ReclaimAge.choose(
-                table, usage(table, measured), KeepingMemory.of(loads, nodes).suffices());
+        boolean hasMemory = KeepingMemory.of(loads, nodes).suffices();
+        long wantedMs = reports.allWritePacks()
+                ? ReclaimAge.chooseWithPacks(table, usage(table, measured), hasMemory, reports.anyUploadsPacks())
+                : ReclaimAge.choose(table, usage(table, measured), hasMemory);
         if (wantedMs != table.rounds().earlyAgeMs()) {
+            if (!table.rounds().gated()) {
+                draft.add(new Change.GateExpiry());
+            }
             draft.add(new Change.ReclaimEarly(wantedMs));
             draft.because(
                     wantedMs == 0

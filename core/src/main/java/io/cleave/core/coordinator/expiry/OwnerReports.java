@@ -77,6 +77,15 @@ final class OwnerReports {
         return hasHeardOfKeptRecords;
     }
 
+    boolean allWritePacks() {
+        return !byNode.isEmpty()
+                && all().stream().allMatch(report -> report.sweep().packs().areWritten());
+    }
+
+    boolean anyUploadsPacks() {
+        return all().stream().anyMatch(report -> report.wish().uploadsPacks());
+    }
+
     long keptBytes() {
         return all().stream().mapToLong(report -> report.sweep().keptBytes()).sum();
     }

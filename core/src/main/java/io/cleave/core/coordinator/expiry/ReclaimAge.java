@@ -23,6 +23,9 @@ final class ReclaimAge {
     /** A topic is worth this much copying however little it holds. */
     private static final long BYTES_PER_TOPIC = 4 << 10;
 
+    /** With headers, and the time for which a pack outlasts its records. */
+    private static final double BYTES_PER_PACKED_BYTE = 1.5;
+
     /** Of the whole cluster, with each byte counted once. */
     record Usage(double storedBytes, double liveBytes, long topics, int disks, double appendedBytesPerMs) {}
 
@@ -57,5 +60,22 @@ final class ReclaimAge {
             return longerMs >= retention.ageMs() ? 0 : longerMs;
         }
         return table.rounds().earlyAgeMs();
+    }
+
+    /**
+     * The same where owners write packs. A record is then copied once or twice whatever the age, so the shortest is best. But a kept
+     * topic takes more memory, so it waits until there is something to gain.
+     *
+     * @param areUploaded whether packs leave the disks, which is a gain even if the logs have no dead bytes
+     */
+    static long chooseWithPacks(Table table, Usage usage, boolean hasMemory, boolean areUploaded) {
+        Retention retention = table.retention();
+        long shortestMs = shortestMs(retention);
+        if (!retention.allowsEarlyReclaim() || TOLERANCE * shortestMs > retention.ageMs()) {
+            return 0;
+        }
+        double packedBytes = areUploaded ? 0 : BYTES_PER_PACKED_BYTE * usage.liveBytes();
+        boolean gains = usage.storedBytes() > packedBytes + usage.disks() * NEGLIGIBLE_BYTES_PER_DISK;
+        return table.rounds().earlyAgeMs() > 0 || (gains && hasMemory) ? shortestMs : 0;
     }
 }

@@ -25,8 +25,15 @@ final class RoundPlanner {
     /** The part of the wishes that a round on full disks takes. */
     private double share = 1;
 
+    private LogCut deadPacks = LogCut.NONE;
+
     RoundPlanner(OwnerReports reports) {
         this.reports = reports;
+    }
+
+    /** They are asked for before their stay is over, which frees them soon after a shorter retention or a deletion. */
+    void foundDead(LogCut packs) {
+        deadPacks = packs;
     }
 
     Optional<Change.BeginRound> next(Table table) {
@@ -66,7 +73,9 @@ final class RoundPlanner {
     }
 
     private LogCut wished(Table table) {
-        LogCut wished = reports.wished(ExpiryWish::forAge);
+        // One that its keeper no longer names may have left the store, and would then stay in the table for good.
+        LogCut ended = reports.wished(ExpiryWish::endedPacks);
+        LogCut wished = reports.wished(ExpiryWish::forAge).with(deadPacks.withoutLogs(logId -> ended.of(logId) == 0));
         if (!keptRecordsCrowdTheLimit(table.retention())) {
             wished = wished.with(reports.wished(ExpiryWish::forSize));
         }

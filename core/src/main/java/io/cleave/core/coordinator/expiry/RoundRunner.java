@@ -6,6 +6,7 @@ import io.cleave.core.coordinator.state.CommitDraft;
 import io.cleave.core.coordinator.state.Overview;
 import io.cleave.core.coordinator.state.PartitionLoads;
 import io.cleave.core.coordinator.state.TermClock;
+import io.cleave.core.log.ExpiryWish;
 import io.cleave.core.log.LogEnds;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.ring.HashRange;
@@ -83,7 +84,7 @@ public final class RoundRunner {
             lookedAt = time.now();
             reports.forgetTheEvicted(table);
             advance(draft, table);
-            boolean sampled = table.rounds().gated() && early.sample(table);
+            boolean sampled = (table.rounds().gated() || reports.allWritePacks()) && early.sample(table);
             if (sampled && draft.isEmpty() && contentAt == time.now() && !awaitsBackup) {
                 early.adjust(draft, table);
             }
@@ -201,6 +202,7 @@ public final class RoundRunner {
             draft.add(new Change.ReleaseRound(table.rounds().number()));
             draft.because("round " + table.rounds().number() + " of expiry is released");
             keptNote.roundIsReleased(draft, table);
+            planner.foundDead(swept.unneededOf(reports.wished(ExpiryWish::endedPacks)));
         }
     }
 

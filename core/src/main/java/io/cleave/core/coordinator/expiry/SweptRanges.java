@@ -3,9 +3,12 @@ package io.cleave.core.coordinator.expiry;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.HashRanges;
+import io.cleave.core.table.LogCut;
 import io.cleave.core.table.Table;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The hashes that some owner has swept for the present round. It doesn't matter who owns them now: a later owner got them
@@ -14,6 +17,7 @@ import java.util.List;
 final class SweptRanges {
     private final List<HashRange> unmerged = new ArrayList<>();
     private HashRanges merged = new HashRanges(List.of());
+    private final Map<Long, Long> packsNeededFrom = new HashMap<>();
     private long round = -1;
     private boolean hasKeptRecords;
 
@@ -21,6 +25,10 @@ final class SweptRanges {
         follow(table);
         if (report.tableEpoch() == table.tableEpoch() && report.sweep().round() == round) {
             hasKeptRecords |= !report.sweep().keepsNothing();
+            report.sweep()
+                    .packs()
+                    .neededFrom()
+                    .forEach((logId, entry) -> packsNeededFrom.merge(logId, entry, Math::min));
             report.sweep().ranges().stream()
                     .filter(range -> !merged.covers(range))
                     .forEach(unmerged::add);
@@ -43,11 +51,21 @@ final class SweptRanges {
         return hasKeptRecords;
     }
 
+    /** The part of these that lies before all that any sweep for the round has needed. It means something once they cover the ring. */
+    LogCut unneededOf(LogCut packs) {
+        return new LogCut(packs.fronts().stream()
+                .map(front -> new LogCut.Front(
+                        front.logId(),
+                        Math.min(front.below(), packsNeededFrom.getOrDefault(front.logId(), Long.MAX_VALUE))))
+                .toList());
+    }
+
     private void follow(Table table) {
         if (round != table.rounds().number()) {
             round = table.rounds().number();
             hasKeptRecords = false;
             unmerged.clear();
+            packsNeededFrom.clear();
             merged = new HashRanges(List.of());
         }
     }

@@ -83,7 +83,7 @@ public final class Keeper {
         rewrites = new Rewrites(state, environment, store, settings.rewrites(), whenFenced);
         losses = new LossChecks(state, rewrites, this::isKept);
         sizes = new SizeChecks(state, environment, trimmer, rewrites.lane);
-        sweep = new RoundSweep(state, environment, keeping, rewrites, settings.chunkTopics());
+        sweep = new RoundSweep(state, environment, keeping, rewrites, losses, settings.chunkTopics());
         patrolledAtNanos = environment.clock().nanos();
     }
 
@@ -92,7 +92,7 @@ public final class Keeper {
             return;
         }
         if (!sweep.isCurrent()) {
-            sweep = new RoundSweep(state, environment, keeping, rewrites, settings.chunkTopics());
+            sweep = new RoundSweep(state, environment, keeping, rewrites, losses, settings.chunkTopics());
             rewrites.roundBegins();
         }
         sweep.tableChanged();
@@ -118,7 +118,8 @@ public final class Keeper {
                 keptBytes,
                 keeping.fleetingBytes(),
                 !sweep.hasMetKeptRecords(),
-                sweep.stuckIn());
+                sweep.stuckIn(),
+                new Sweep.Packs(rewrites.writesPacks(), sweep.packsNeededFrom()));
     }
 
     private String describeTroubles() {
@@ -286,6 +287,9 @@ public final class Keeper {
     private void rewrite(Topic topic, boolean isInCut) {
         Table table = state.table();
         boolean needsSecuring = keeping.standingOf(topic).needsSecuring();
+        if (losses.holdsRoundsFor(topic)) {
+            losses.add(topic);
+        }
         // Whatever else it is due for is found again afterwards.
         boolean followsLoss = !needsSecuring && losses.unchecked().contains(topic.hash());
         if (followsLoss) {
@@ -358,7 +362,7 @@ public final class Keeper {
     }
 
     private void ended(Topic topic, long bytesWritten, @Nullable Throwable failure) {
-        losses.ended(topic.hash(), failure == null);
+        losses.ended(topic, failure == null);
         if (failure == null) {
             failures.remove(topic.hash());
             sweep.lookAgain(topic.hash());

@@ -1,7 +1,9 @@
 package io.cleave.core.node.keep;
 
+import io.cleave.core.archive.Archive;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.node.state.ServedSweep;
+import io.cleave.core.table.PackTiers;
 import io.cleave.core.topic.Topic;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -24,6 +26,8 @@ final class LossChecks {
     private final Set<Long> unchecked = new HashSet<>();
     /** Those whose running check began after they were last added. */
     private final Set<Long> checking = new HashSet<>();
+
+    private final Set<Long> checkedLapsed = new HashSet<>();
 
     LossChecks(OwnerState state, Rewrites rewrites, Predicate<Topic> isKept) {
         this.state = state;
@@ -54,6 +58,21 @@ final class LossChecks {
         }
     }
 
+    /**
+     * A restore may have cut its packs short, and only the check would take the older copies that the backup has held. Any topic
+     * that hasn't lapsed is secured again instead.
+     */
+    boolean holdsRoundsFor(Topic topic) {
+        Archive archive = topic.archive();
+        return state.table().tableEpoch() > 0
+                && state.firstSettingsVersion() > 0
+                && archive != null
+                && archive.hasLapsed()
+                && topic.mayHaveRecords()
+                && archive.needs().stream().anyMatch(need -> PackTiers.isPack(need.logId()))
+                && !checkedLapsed.contains(topic.hash());
+    }
+
     Set<Long> unchecked() {
         return unchecked;
     }
@@ -63,9 +82,13 @@ final class LossChecks {
     }
 
     /** For the end of any rewrite. */
-    void ended(long hash, boolean succeeded) {
+    void ended(Topic topic, boolean succeeded) {
+        long hash = topic.hash();
         if (checking.remove(hash) && succeeded) {
             unchecked.remove(hash);
+            if (holdsRoundsFor(topic)) {
+                checkedLapsed.add(hash);
+            }
         } else if (succeeded) {
             lookAgain(hash);
         }

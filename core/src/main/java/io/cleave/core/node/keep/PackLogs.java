@@ -32,6 +32,7 @@ final class PackLogs {
     private final class Pack implements Logs.Listener {
         final OwnLog log;
         long dueAtNanos = Long.MAX_VALUE;
+        volatile boolean isOutOfSpace;
 
         Pack(int tier) {
             long logId = PackTiers.logId(state.self, tier);
@@ -50,6 +51,11 @@ final class PackLogs {
                     log.durable(entries);
                 }
             });
+        }
+
+        @Override
+        public void full(boolean full) {
+            isOutOfSpace = full;
         }
 
         @Override
@@ -84,6 +90,11 @@ final class PackLogs {
         } else {
             task.run();
         }
+    }
+
+    /** A pack has disks of its own, which may be full while those of the node's log have room. */
+    boolean isOutOfSpace() {
+        return open.values().stream().anyMatch(pack -> pack.isOutOfSpace);
     }
 
     boolean isBehind() {

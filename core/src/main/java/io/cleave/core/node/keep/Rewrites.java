@@ -107,6 +107,10 @@ final class Rewrites {
         }
     }
 
+    boolean writesPacks() {
+        return limits.packs() && state.log.formatLevel() >= FormatLevel.EIGHTH;
+    }
+
     boolean isAwaited() {
         awaited.retainAll(running);
         return !awaited.isEmpty();
@@ -133,6 +137,7 @@ final class Rewrites {
                                 running.remove(topic.hash());
                                 awaited.remove(topic.hash());
                                 if (failure != null) {
+                                    site.countAgesMeanwhile();
                                     site.logStarts.clear();
                                     site.aged.clear();
                                     site.sound.values().removeIf(CompletableFuture::isCompletedExceptionally);
@@ -145,14 +150,15 @@ final class Rewrites {
 
     /**
      * A search after a loss must find a thinned topic's blocks in the order in which they were written, which takes one log. And an
-     * operator's time for reclaiming leaves packs no longer than the logs.
+     * operator's time for reclaiming leaves packs no longer than the logs, and so does a size limit, which takes the oldest first.
      */
     private PackRules rulesFor(Topic topic) {
         Table table = state.table();
         Archive archive = topic.archive();
-        boolean mayPack = limits.packs()
-                && state.log.formatLevel() >= FormatLevel.SEVENTH
+        boolean mayPack = writesPacks()
                 && !state.log.isOutOfSpace()
+                && !packs.isOutOfSpace()
+                && !table.retention().limitsSize()
                 && table.retention().reclaimAfterMs() == Retention.AUTOMATIC
                 && !topic.settings().compacts()
                 && (archive == null || archive.cleaned().thinnedTo() == 0);
@@ -195,11 +201,27 @@ final class Rewrites {
             archive = topic.archive();
         }
 
-        /** For a topic that has gone by the cluster's retention. One with a retention of its own is counting already. */
+        /** One with a retention of its own is counting already. */
+        private boolean hasAgedWithItsLogs() {
+            return archive == null
+                    && !settings.hasOwnRetention()
+                    && settings.retentionMs(clusterRetentionMs) == clusterRetentionMs;
+        }
+
+        /** After a failure. Its old records would otherwise stay for as long as it can't be secured. */
+        void countAgesMeanwhile() {
+            boolean isNews = ages != null || !TopicRetention.hasAges(topic);
+            if (isNews && hasAgedWithItsLogs() && isCurrent() && topic.mayHaveRecords() && !state.log.isOutOfSpace()) {
+                TopicRetention.takeOverAges(
+                        topic,
+                        ages == null ? new RecordAges() : ages,
+                        environment.clock().nanos());
+                store.replaceWith(topic);
+            }
+        }
+
         CompletableFuture<Void> findAges(RewritePlan plan) {
-            if (archive != null
-                    || settings.hasOwnRetention()
-                    || settings.retentionMs(clusterRetentionMs) != clusterRetentionMs) {
+            if (!hasAgedWithItsLogs()) {
                 return CompletableFuture.completedFuture(null);
             }
             return CompletableFuture.completedFuture(plan.view())
@@ -267,7 +289,7 @@ final class Rewrites {
         public CompletableFuture<RecordPosition> write(int tier, RecordKind kind, byte[] body) {
             return outbox.add(() -> {
                 // On full disks only the node's own log is held to the round's allowance.
-                if (!isCurrent() || (tier != PackTiers.NONE && state.log.isOutOfSpace())) {
+                if (!isCurrent() || (tier != PackTiers.NONE && (state.log.isOutOfSpace() || packs.isOutOfSpace()))) {
                     return null;
                 }
                 bytesWritten += body.length;
@@ -304,7 +326,8 @@ final class Rewrites {
                         }
                         topic.keepWith(rewritten);
                         if (ages != null) {
-                            TopicRetention.takeOverAges(topic, ages);
+                            TopicRetention.takeOverAges(
+                                    topic, ages, environment.clock().nanos());
                         }
                         archive = topic.archive();
                         store.replaceWith(topic);

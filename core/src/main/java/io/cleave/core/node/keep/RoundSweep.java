@@ -2,6 +2,7 @@ package io.cleave.core.node.keep;
 
 import io.cleave.core.Bugs;
 import io.cleave.core.Futures;
+import io.cleave.core.archive.Archive;
 import io.cleave.core.node.serve.Keeping;
 import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.NodeEnvironment;
@@ -9,6 +10,7 @@ import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.HashRanges;
 import io.cleave.core.table.LogCut;
+import io.cleave.core.table.PackTiers;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.KeptView;
 import io.cleave.core.topic.Topic;
@@ -44,6 +46,7 @@ final class RoundSweep {
     private final NodeEnvironment environment;
     private final Keeping keeping;
     private final Rewrites rewrites;
+    private final LossChecks losses;
     private final int topicsPerStep;
     private final Table table;
 
@@ -55,12 +58,20 @@ final class RoundSweep {
     private final NavigableSet<Long> open = new TreeSet<>();
     private final Set<Long> toCheck = new LinkedHashSet<>();
     private final Map<Long, List<Long>> stuckIn = new HashMap<>();
+    private final Map<Long, Long> packsNeededFrom = new HashMap<>();
     private List<HashRange> swept = List.of();
     private boolean hasMetKeptRecords;
     private boolean isChecking;
     private boolean mayHaveFinishedSome;
 
-    RoundSweep(OwnerState state, NodeEnvironment environment, Keeping keeping, Rewrites rewrites, int topicsPerStep) {
+    RoundSweep(
+            OwnerState state,
+            NodeEnvironment environment,
+            Keeping keeping,
+            Rewrites rewrites,
+            LossChecks losses,
+            int topicsPerStep) {
+        this.losses = losses;
         this.state = state;
         this.environment = environment;
         this.keeping = keeping;
@@ -77,6 +88,11 @@ final class RoundSweep {
     /** Only those whose state is durable. */
     List<HashRange> swept() {
         return swept;
+    }
+
+    /** By the id of a pack's log, the first entry that the cleared topics needed. */
+    Map<Long, Long> packsNeededFrom() {
+        return swept.isEmpty() ? Map.of() : Map.copyOf(packsNeededFrom);
     }
 
     boolean hasMetKeptRecords() {
@@ -194,7 +210,7 @@ final class RoundSweep {
             Topic topic = state.topics.get(hash);
             if (topic == null || !mayNeedEntries(topic)) {
                 found(hash, false);
-            } else if (!keeping.standingOf(topic).needsSecuring()) {
+            } else if (!keeping.standingOf(topic).needsSecuring() && !losses.holdsRoundsFor(topic)) {
                 views.put(hash, topic.keptView());
             } else {
                 found(hash, true);
@@ -213,7 +229,7 @@ final class RoundSweep {
                         findings -> {
                             isChecking = false;
                             Iterator<Boolean> each = findings.iterator();
-                            views.keySet().forEach(hash -> found(hash, each.next()));
+                            views.forEach((hash, view) -> found(hash, view, each.next()));
                         },
                         environment.mailbox())
                 .exceptionally(Bugs::report);
@@ -230,6 +246,15 @@ final class RoundSweep {
                         logs -> view.tailStartUnder(logs, logId -> CompletableFuture.completedFuture(cut.of(logId))))
                 .thenApply(start -> start > view.tailStart())
                 .exceptionally(unreadable -> true);
+    }
+
+    private void found(long hash, KeptView view, boolean needsRewrite) {
+        found(hash, needsRewrite);
+        for (Archive.Need need : view.archive().needs()) {
+            if (!needsRewrite && PackTiers.isPack(need.logId())) {
+                packsNeededFrom.merge(need.logId(), need.firstEntry(), Math::min);
+            }
+        }
     }
 
     private void found(long hash, boolean needsRewrite) {

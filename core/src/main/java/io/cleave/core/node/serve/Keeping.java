@@ -10,6 +10,7 @@ import io.cleave.core.table.Retention;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.Partitioning;
 import io.cleave.core.topic.Topic;
+import io.cleave.core.topic.TopicRetention;
 import io.cleave.core.topic.settings.TopicSettings;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -55,10 +56,13 @@ public final class Keeping {
 
     /**
      * What its owner trims it by if it has no {@code retention.ms}. Until a topic is secured its records age with their logs, and it
-     * takes their ages from there.
+     * takes their ages from there. It does so too if securing fails, since no round then releases those logs.
      */
     long countedRetentionMsOf(Topic topic) {
-        boolean isCounted = topic.archive() != null || (familySettingsOf(topic).hasRetention() && !mustKeep(topic));
+        boolean isCounted = topic.archive() != null
+                || (mustKeep(topic)
+                        ? TopicRetention.hasAges(topic)
+                        : familySettingsOf(topic).hasRetention());
         return isCounted ? defaultRetentionMsOf(topic) : TopicSettings.UNLIMITED;
     }
 

@@ -4,6 +4,7 @@ import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 
@@ -63,6 +64,26 @@ public final class RecordAges {
             marks.remove(0);
         }
         marks.add(0, new Mark(offset, ageMs));
+    }
+
+    /** Adds what was known of the same records a moment ago. */
+    public void learn(RecordAges other, long nowNanos) {
+        // The next count adds this much to every mark, and the other's may include it already.
+        long uncountedMs = counting ? (nowNanos - countedAtNanos) / 1_000_000 + 1 : 0;
+        List<Mark> all = new ArrayList<>(marks);
+        other.marks.forEach(mark -> all.add(new Mark(mark.offset(), Math.max(0, mark.ageMs() - uncountedMs))));
+        all.sort(Comparator.comparingLong(Mark::offset)
+                .thenComparingLong(Mark::ageMs)
+                .reversed());
+        marks.clear();
+        for (Mark mark : all) {
+            if (marks.isEmpty() || mark.ageMs() > marks.get(0).ageMs()) {
+                marks.add(0, mark);
+            }
+        }
+        while (marks.size() > MAX_MARKS) {
+            marks.remove(marks.size() - 2);
+        }
     }
 
     public void writeTo(ByteWriter out) {

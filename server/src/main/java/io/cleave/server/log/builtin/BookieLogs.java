@@ -16,8 +16,8 @@ import io.cleave.core.protocol.ExpiryTrouble;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.protocol.Records;
 import io.cleave.core.ring.Address;
-import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.NodeInfo;
+import io.cleave.core.table.PackTiers;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
 import io.cleave.server.config.Config;
@@ -47,8 +47,6 @@ import io.cleave.server.log.builtin.wire.Bookies;
 import io.cleave.server.log.builtin.wire.LogResources;
 import io.cleave.server.log.builtin.wire.ReservedMemory;
 import io.cleave.server.log.builtin.write.LogWriter;
-import io.cleave.server.log.builtin.write.RollPolicy;
-import io.cleave.server.log.builtin.write.WriteLatencies;
 import io.cleave.server.log.chain.ChainFollower;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.DiskReplacement;
@@ -93,13 +91,12 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     private final EntryReader reader;
     private final LogReads reads;
     private final LogCloser closer;
-    private final WriteLatencies writes = new WriteLatencies();
+    private final OwnWriters writers;
     private final LogStarts starts;
     private final ReclaimedFronts reclaimed;
     private final WatchedChains everyChain;
     private final CopyCensus census;
     private final RemainsSearch search;
-    private volatile @Nullable LogWriter newestWriter;
     private volatile @Nullable Repairer repairer;
     private volatile @Nullable DiskShedder shedder;
     private volatile @Nullable RetentionWorker retentionWorker;
@@ -144,7 +141,8 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
         starts = new LogStarts(chains, scheduler);
         reclaimed = new ReclaimedFronts(chains, tables, this);
         reader = new EntryReader(chains, reading, budget.readsInFlight());
-        reads = new LogReads(chains, reader, () -> newestWriter, budget);
+        writers = new OwnWriters(config, tables, this::diskUsage, chains, writing, scheduler);
+        reads = new LogReads(chains, reader, writers::own, budget);
         closer = new LogCloser(chains, tables, reading);
         everyChain = new WatchedChains(chains);
         census = new CopyCensus(everyChain, tables, scheduler::compute);
@@ -153,13 +151,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
 
     @Override
     public Writer open(long logId, Listener listener) {
-        RollPolicy policy =
-                new RollPolicy(Incarnation.ofLog(logId), config.number(Setting.FOUNDING_NODES), scheduler.newRandom());
-        LogWriter writer =
-                new LogWriter(logId, listener, policy, tables, this::diskUsage, chains, writing, budget, writes);
-        writer.start();
-        newestWriter = writer;
-        return writer;
+        return writers.open(logId, listener);
     }
 
     @Override
@@ -171,7 +163,9 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     @Override
     public CompletableFuture<Long> close(long logId) {
         return closer.close(logId).thenApply(end -> {
-            starts.inherit(logId);
+            if (!PackTiers.isPack(logId)) {
+                starts.inherit(logId);
+            }
             return end;
         });
     }
@@ -295,7 +289,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
 
     /** Wakes the idle parts that look at the table only now and then. */
     public void tableChanged() {
-        Optional.ofNullable(newestWriter).ifPresent(LogWriter::tableChanged);
+        Optional.ofNullable(writers.own()).ifPresent(LogWriter::tableChanged);
         Optional.ofNullable(follower).ifPresent(ChainFollower::tableChanged);
     }
 
@@ -350,7 +344,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
         Absences absences = new Absences(config.duration(Setting.REPAIR_DELAY));
         Repairer started =
                 new Repairer(config.number(Setting.NODE_ID), tables, chains, filler, absences, deadline, scheduler);
-        started.start();
+        started.closePacksWith(closer::close).start();
         repairer = started;
     }
 
@@ -374,7 +368,10 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
 
     private CopyFiller pacedFiller() {
         return new CopyFiller(
-                reading, reader, new Pacer(repairBytesPerSecond(), writes.durable(), scheduler.nanos()), scheduler);
+                reading,
+                reader,
+                new Pacer(repairBytesPerSecond(), writers.latencies.durable(), scheduler.nanos()),
+                scheduler);
     }
 
     private long repairBacklog() {
@@ -394,7 +391,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     void collect(Samples samples) {
         Repairer repairing = repairer;
         Scrubber scrubbing = scrubber;
-        samples.add(Metric.COPY_ROUND_TRIP_SECONDS, writes.copies());
+        samples.add(Metric.COPY_ROUND_TRIP_SECONDS, writers.latencies.copies());
         samples.add(Metric.REPAIR_BACKLOG_ENTRIES, repairBacklog());
         samples.add(Metric.REPAIRED_BYTES_TOTAL, repairing == null ? 0 : repairing.bytesDone());
         samples.add(Metric.SCRUBBED_BYTES_TOTAL, scrubbing == null ? 0 : scrubbing.bytesDone());
@@ -457,10 +454,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
         if (running != null) {
             running.close();
         }
-        LogWriter writer = newestWriter;
-        if (writer != null) {
-            writer.abandon();
-        }
+        writers.forEach(LogWriter::abandon);
         reads.close();
         writing.close();
         reading.close();
@@ -468,8 +462,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
 
     /** Nobody but its writer knows how much of a live log an heir could do without. */
     public long replayFrom(long logId) {
-        LogWriter writer = newestWriter;
-        return writer != null && writer.logId() == logId ? writer.replayFrom() : 0;
+        return writers.replayFrom(logId);
     }
 
     @Override
@@ -485,10 +478,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     }
 
     private void endGrain(long maxCheckpointBytes) {
-        LogWriter writer = newestWriter;
-        if (writer != null) {
-            writer.endGrain(maxCheckpointBytes);
-        }
+        writers.forEach(writer -> writer.endGrain(maxCheckpointBytes));
     }
 
     private long repairBytesPerSecond() {

@@ -1,6 +1,7 @@
 package io.cleave.server.log.builtin;
 
 import io.cleave.core.table.Member;
+import io.cleave.core.table.PackTiers;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.Ledger;
@@ -67,6 +68,9 @@ final class CopyCensus {
     }
 
     private Ledger withoutLagging(Ledger open) {
+        if (Ledger.tier(open.id()) != PackTiers.NONE) {
+            return open;
+        }
         Ledger left = open;
         for (int node : laggingByWriter.getOrDefault(Ledger.writer(open.id()), List.of())) {
             left = left.without(node);

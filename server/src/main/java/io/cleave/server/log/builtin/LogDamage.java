@@ -1,10 +1,11 @@
 package io.cleave.server.log.builtin;
 
 import io.cleave.core.lifecycle.Losses;
-import io.cleave.core.log.LogReader;
+import io.cleave.core.log.Logs;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.SoundEntries;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.PackTiers;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.ChainStore;
@@ -15,9 +16,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Tells from a log's chain which of its entries a restore or an accepted loss may have cost. */
-public record LogDamage(ChainStore chains, Supplier<Table> tables, LogReader logs) {
+public record LogDamage(ChainStore chains, Supplier<Table> tables, Logs logs) {
     public CompletableFuture<SoundEntries> soundEntries(long logId) {
-        return chains.read(logId).thenCompose(chain -> {
+        return readEnded(logId).thenCompose(chain -> {
             Table table = tables.get();
             if (chain.openLedgers().stream()
                     .anyMatch(open -> open.isWrittenOff(table) || chains.isRestored(open.id()))) {
@@ -33,6 +34,13 @@ public record LogDamage(ChainStore chains, Supplier<Table> tables, LogReader log
                             Math.max(writtenOffTo, reclaimedTo),
                             chain.state() == Chain.State.CLOSED ? chain.end() : Long.MAX_VALUE));
         });
+    }
+
+    /** No failover closes a pack's log, and after a restore the store may not even list it. */
+    private CompletableFuture<Chain> readEnded(long logId) {
+        return PackTiers.isPack(logId) && tables.get().hasEvicted(logId)
+                ? logs.close(logId).thenCompose(end -> chains.read(logId))
+                : chains.read(logId);
     }
 
     /** A last ledger in which nothing was found has left the chain. */

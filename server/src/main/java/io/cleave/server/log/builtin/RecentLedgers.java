@@ -13,10 +13,10 @@ import java.util.stream.Collectors;
 final class RecentLedgers {
     private RecentLedgers() {}
 
-    /** The newest of each writer. */
+    /** The newest of each series. */
     static Collection<Long> on(Entries disk) throws IOException {
         return disk.ledgers().stream()
-                .collect(Collectors.toMap(Ledger::writer, id -> id, Math::max))
+                .collect(Collectors.toMap(Ledger::series, id -> id, Math::max))
                 .values();
     }
 }

@@ -26,7 +26,7 @@ final class ShortLedgers {
     private final Set<Long> held;
     private final Set<Long> begun;
     private final Map<Long, StoreMoment> beginnings = new HashMap<>();
-    private final Map<Integer, Long> lastOfWriter = new HashMap<>();
+    private final Map<Integer, Long> lastOfSeries = new HashMap<>();
 
     /** @param marked the last ledgers that began on this disk, which it may have dropped since */
     static Optional<String> first(List<Chain> chains, Member self, Entries disk, List<Long> marked) throws IOException {
@@ -48,7 +48,8 @@ final class ShortLedgers {
                 .filter(chain -> Ledger.tableVersion(chain.lastLedgerId()) < forkBeganAt)
                 .toList();
         Map<Integer, Long> newest = new HashMap<>();
-        original.forEach(chain -> newest.merge(Ledger.writer(chain.lastLedgerId()), chain.lastLedgerId(), Math::max));
+        original.forEach(chain -> newest.merge(Ledger.series(chain.lastLedgerId()), chain.lastLedgerId(), Math::max));
+        // A node's own series has its number, so this leaves out packs.
         newest.keySet().retainAll(liveAtFork);
         return original.stream()
                 .map(chain -> chain.state() == Chain.State.CLOSING && newest.containsValue(chain.lastLedgerId())
@@ -69,7 +70,7 @@ final class ShortLedgers {
         begun = new HashSet<>(held);
         begun.addAll(marked);
         for (Chain chain : chains) {
-            lastOfWriter.merge(Ledger.writer(chain.lastLedgerId()), chain.lastLedgerId(), Math::max);
+            lastOfSeries.merge(Ledger.series(chain.lastLedgerId()), chain.lastLedgerId(), Math::max);
             chain.ledgers().forEach(ledger -> beginnings.put(ledger.id(), ledger.beganAt()));
         }
     }
@@ -104,10 +105,10 @@ final class ShortLedgers {
 
     /** Whether the other ledger is that one, or began after that one had ended, or after the store was copied. */
     private boolean showsItHasPassed(long other, Ledger ledger) {
-        if (Ledger.writer(other) == Ledger.writer(ledger.id())) {
+        if (Ledger.series(other) == Ledger.series(ledger.id())) {
             return other >= ledger.id();
         }
-        return other > lastOfWriter.getOrDefault(Ledger.writer(other), Long.MAX_VALUE)
+        return other > lastOfSeries.getOrDefault(Ledger.series(other), Long.MAX_VALUE)
                 || (!ledger.endedAt().equals(StoreMoment.UNKNOWN)
                         && beginnings.getOrDefault(other, StoreMoment.UNKNOWN).isAfter(ledger.endedAt()));
     }

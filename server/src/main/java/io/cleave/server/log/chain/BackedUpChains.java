@@ -1,7 +1,7 @@
 package io.cleave.server.log.chain;
 
 import io.cleave.core.log.BackupMark;
-import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.PackTiers;
 import io.cleave.core.table.Table;
 import io.cleave.server.store.Backup;
 import java.util.List;
@@ -46,7 +46,7 @@ public final class BackedUpChains {
         Table table = new Table(backup.table());
         return new BackedUpChains(backup)
                 .chains.entrySet().stream()
-                        .filter(log -> table.mayReplay(Incarnation.ofLog(log.getKey())))
+                        .filter(log -> PackTiers.mayReplay(log.getKey(), table))
                         .map(log -> replayOf(log.getKey(), log.getValue()))
                         .toList();
     }

@@ -2,6 +2,7 @@ package io.cleave.server.log.chain;
 
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
+import io.cleave.core.table.PackTiers;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
@@ -233,7 +234,7 @@ public final class ChainFollower {
                         || Incarnation.ofLog(logId).node() == self
                         || sources.contains(logId)
                         || Followers.include(member, logId, table))
-                .sorted(Comparator.reverseOrder())
+                .sorted(Comparator.comparing(PackTiers::isPack).thenComparing(Comparator.reverseOrder()))
                 .toList();
         followsAll = followed.size() == logIds.size();
         prepared = false;

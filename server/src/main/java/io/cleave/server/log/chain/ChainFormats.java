@@ -125,11 +125,12 @@ final class ChainFormats {
     private static ChainProto.RemovedThrough toProto(RemovedLogs.Through through) {
         return ChainProto.RemovedThrough.newBuilder()
                 .setNode(through.node())
+                .setTier(through.tier())
                 .setTableVersion(through.tableVersion())
                 .build();
     }
 
     private static RemovedLogs.Through fromProto(ChainProto.RemovedThrough proto) {
-        return new RemovedLogs.Through(proto.getNode(), proto.getTableVersion());
+        return new RemovedLogs.Through(proto.getNode(), proto.getTier(), proto.getTableVersion());
     }
 }

@@ -1,6 +1,6 @@
 package io.cleave.server.log.chain;
 
-import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.PackTiers;
 import io.cleave.server.log.time.Scheduler;
 import java.util.HashSet;
 import java.util.List;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class ChainLookup {
     private final ChainStore chains;
     private final Scheduler scheduler;
-    private final Map<Integer, TreeSet<Long>> logsByNode;
+    private final Map<Integer, TreeSet<Long>> logsBySeries;
     private final Set<Long> read = new HashSet<>();
     private final List<Long> logIds;
     private @Nullable BackupPins pins;
@@ -27,17 +27,15 @@ public final class ChainLookup {
         this.logIds = logIds;
         this.chains = chains;
         this.scheduler = scheduler;
-        logsByNode = logIds.stream()
-                .collect(Collectors.groupingBy(
-                        logId -> Incarnation.ofLog(logId).node(), Collectors.toCollection(TreeSet::new)));
+        logsBySeries = logIds.stream()
+                .collect(Collectors.groupingBy(PackTiers::seriesOf, Collectors.toCollection(TreeSet::new)));
     }
 
     /** Should the ledger's true log be missing, this is an earlier one, and that has dropped no such id. */
     public Optional<Long> logOf(long ledgerId) {
-        int writer = Ledger.writer(ledgerId);
-        return Optional.ofNullable(logsByNode
-                .getOrDefault(writer, new TreeSet<>())
-                .floor(new Incarnation(writer, Ledger.tableVersion(ledgerId)).logId()));
+        return Optional.ofNullable(logsBySeries
+                .getOrDefault(Ledger.series(ledgerId), new TreeSet<>())
+                .floor(Ledger.latestLogOf(ledgerId)));
     }
 
     public Chain chain(long logId) throws InterruptedException, ExecutionException, TimeoutException {
@@ -80,7 +78,18 @@ public final class ChainLookup {
     private boolean hasLeftItsChain(long ledgerId) throws InterruptedException, ExecutionException, TimeoutException {
         Optional<Long> logId = logOf(ledgerId);
         boolean dropped = logId.isPresent() && chain(logId.get()).hasDropped(ledgerId);
-        return dropped || chains.removed().hasLedger(ledgerId);
+        return dropped || chains.removed().hasLedger(ledgerId) || isForgottenPack(ledgerId);
+    }
+
+    /**
+     * A restore leaves ledgers that no chain lists, which go with a later log of their series. A tier may never be used again, so
+     * a pack's go when those of their writer's own log do.
+     */
+    private boolean isForgottenPack(long ledgerId) throws InterruptedException, ExecutionException, TimeoutException {
+        return Ledger.tier(ledgerId) != PackTiers.NONE
+                && chains.isRestored(ledgerId)
+                && chains.removed().hasLedger(Ledger.id(Ledger.tableVersion(ledgerId), Ledger.writer(ledgerId), 0))
+                && ledger(ledgerId).isEmpty();
     }
 
     private long pinnedFrom(long ledgerId) throws InterruptedException, ExecutionException, TimeoutException {

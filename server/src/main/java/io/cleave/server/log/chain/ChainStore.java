@@ -3,7 +3,7 @@ package io.cleave.server.log.chain;
 import io.cleave.core.format.Formats;
 import io.cleave.core.log.BackupMark;
 import io.cleave.core.table.Commit;
-import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.PackTiers;
 import io.cleave.server.log.time.Scheduler;
 import io.cleave.server.store.Backup;
 import io.cleave.server.store.Layout;
@@ -229,9 +229,9 @@ public final class ChainStore {
 
     /** Whether the ledger has ever joined a log, whatever has become of it since. An old list can only say no too often. */
     public CompletableFuture<Boolean> knowsLedger(long ledgerId, List<Long> logIds) {
-        long latestLog = new Incarnation(Ledger.writer(ledgerId), Ledger.tableVersion(ledgerId)).logId();
+        long latestLog = Ledger.latestLogOf(ledgerId);
         return logIds.stream()
-                .filter(id -> id <= latestLog && Incarnation.ofLog(id).node() == Ledger.writer(ledgerId))
+                .filter(id -> id <= latestLog && PackTiers.seriesOf(id) == Ledger.series(ledgerId))
                 .max(Long::compare)
                 .map(this::read)
                 .orElse(CompletableFuture.completedFuture(Chain.UNWRITTEN))
@@ -276,7 +276,7 @@ public final class ChainStore {
                         .thenCombine(fetchRemovals(), (survey, ignored) -> survey));
     }
 
-    /** Removes a spent chain, whose node has no older log left. Says whether that worked. */
+    /** Removes a spent chain, whose series has no older log left. Says whether that worked. */
     public CompletableFuture<Boolean> remove(long logId, Chain spent) {
         Removals before = removals();
         byte[] after = ChainFormats.REMOVED_LOGS.encode(before.logs().with(logId, spent));

@@ -5,6 +5,7 @@ import io.cleave.core.rollback.PossibleHolders;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
+import io.cleave.core.table.PackTiers;
 import io.cleave.core.table.Table;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -40,6 +41,12 @@ public record Ledger(
     public static final int SERIALS = 1 << 15;
 
     private static final int VERSION_SHIFT = 31;
+
+    /** Marks the ledger of a pack's log, whose tier takes the upper bits of the serial. The store's versions never reach it. */
+    private static final long OF_PACKS = 1L << 62;
+
+    private static final int SERIALS_OF_PACKS = 1 << 7;
+
     private static final int ENTRIES_PER_STRIPE = 64;
 
     /** One of the built-in engine's. */
@@ -59,8 +66,34 @@ public record Ledger(
         return tableVersion << VERSION_SHIFT | (long) writer * SERIALS | serial;
     }
 
+    /** For any tier. It needs format level 8 unless that is none. */
+    public static long id(long tableVersion, int writer, int tier, int serial) {
+        return tier == PackTiers.NONE
+                ? id(tableVersion, writer, serial)
+                : OF_PACKS | id(tableVersion, writer, tier * SERIALS_OF_PACKS + serial);
+    }
+
+    /** How many ledgers a log of that tier can begin at one version of the table. */
+    public static int serials(int tier) {
+        return tier == PackTiers.NONE ? SERIALS : SERIALS_OF_PACKS;
+    }
+
     public static long tableVersion(long id) {
-        return id >>> VERSION_SHIFT;
+        return (id & ~OF_PACKS) >>> VERSION_SHIFT;
+    }
+
+    public static int tier(long id) {
+        return id < OF_PACKS ? PackTiers.NONE : (int) (id % SERIALS / SERIALS_OF_PACKS);
+    }
+
+    /** As {@link PackTiers#seriesOf} says of its log. Ids can be compared only within a series. */
+    public static int series(long id) {
+        return PackTiers.series(writer(id), tier(id));
+    }
+
+    /** Its log is the last of the series whose id is no higher than this. */
+    static long latestLogOf(long id) {
+        return PackTiers.logId(new Incarnation(writer(id), tableVersion(id)), tier(id));
     }
 
     public static int writer(long id) {
@@ -270,6 +303,11 @@ public record Ledger(
         return !isOpen()
                 && hasLostItsDisks(table)
                 && copies.stream().allMatch(copy -> copy.whole() < end || copy.isReplaced(table));
+    }
+
+    /** Whether it is a pack's, and can't be closed without replaced disks. No failover waits for that, so nothing else would say so. */
+    public boolean isPackAwaitingDisks(Table table) {
+        return isOpen() && tier(id) != PackTiers.NONE && hasLostItsDisks(table);
     }
 
     /** The nodes whose disks for it were replaced and not given up, and so may still come back. */

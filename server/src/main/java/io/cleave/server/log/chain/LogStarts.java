@@ -7,6 +7,7 @@ import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Sets;
 import io.cleave.core.log.KnownStarts;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.PackTiers;
 import io.cleave.server.log.time.Scheduler;
 import java.time.Duration;
 import java.util.HashSet;
@@ -123,10 +124,12 @@ public final class LogStarts {
         }
     }
 
+    /** It leaves out packs, since no topic starts where one of those does. */
     public KnownStarts known() {
         boolean inDoubt = chains.doubts().anyOpen();
         List<KnownStarts.Start> trimmed =
                 Sets.union(chains.rememberedLogIds(), Set.copyOf(toldStarts.keySet())).stream()
+                        .filter(logId -> !PackTiers.isPack(logId))
                         .map(logId -> new KnownStarts.Start(logId, latestKnown(logId)))
                         .filter(start -> start.firstKept() > 0 && start.firstKept() != GONE)
                         .toList();
@@ -134,6 +137,7 @@ public final class LogStarts {
         List<Long> removed = Stream.concat(
                         toldRemovals.values().stream(),
                         chains.removed().nodes().stream()
+                                .filter(each -> each.tier() == PackTiers.NONE)
                                 .map(each -> new Incarnation(each.node(), each.tableVersion()).logId()))
                 .distinct()
                 .toList();

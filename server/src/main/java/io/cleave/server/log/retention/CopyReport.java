@@ -88,7 +88,7 @@ public record CopyReport(
                 List.of(),
                 unspread,
                 lacking.stream()
-                        .filter(ledger -> ledger.mayNeedReplacedDisks(table))
+                        .filter(ledger -> ledger.mayNeedReplacedDisks(table) || ledger.isPackAwaitingDisks(table))
                         .flatMap(ledger -> ledger.awaitedDisks(table).stream())
                         .distinct()
                         .sorted()

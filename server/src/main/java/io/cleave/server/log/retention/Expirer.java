@@ -6,7 +6,7 @@ import io.cleave.core.log.ExpiryWish;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.LogCut;
 import io.cleave.core.table.Member;
-import io.cleave.core.table.Retention;
+import io.cleave.core.table.PackTiers;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.repair.RepairPlan;
 import io.cleave.server.log.builtin.space.DiskSweeper;
@@ -15,6 +15,7 @@ import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.time.Scheduler;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +26,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Takes old ledgers out of the chains of the logs that this node keeps, and spent chains out of the store. It touches
@@ -37,6 +39,8 @@ public final class Expirer {
     /** A round waits for a grain, and so may the one before it. */
     private static final int GRAINS_AHEAD = 2;
 
+    private static final int AGES_STORED_PER_GRAIN = 4;
+
     private final int self;
 
     private final ChainStore chains;
@@ -44,6 +48,7 @@ public final class Expirer {
     private final LongUnaryOperator replayFrom;
     private final Scheduler scheduler;
     private LogCut wanted = LogCut.NONE;
+    private LogCut endedPacks = LogCut.NONE;
     private List<Long> removedLogs = List.of();
 
     /** @param replayFrom by log id, the first entry that an heir may need; 0 if unknown */
@@ -66,40 +71,48 @@ public final class Expirer {
         List<Integer> live =
                 table.members().stream().filter(Member::live).map(Member::id).toList();
 
-        // A node's chains are removed oldest first, which is the order of their ids.
+        // The chains of a series are removed oldest first, which is the order of their ids.
         Set<Integer> withOlderLogs = new HashSet<>();
         Map<Integer, Map<Long, Chain>> removable = new HashMap<>();
         Map<Long, Long> wantedBelow = new HashMap<>();
+        Map<Long, Long> endedBelow = new HashMap<>();
         BackupMark backup = scheduler.await(chains.recentBackup());
         long backupAgeMs = ages.ageMsOf(backup);
         for (long logId : survey.logIds()) {
             Incarnation writer = Incarnation.ofLog(logId);
+            int series = PackTiers.seriesOf(logId);
             boolean blocksLaterLogs = true;
             if (live.contains(self) && isOwnShare(logId, live, table)) {
                 long checkpoint = replayFrom.applyAsLong(logId);
                 Chain left = scheduler.await(
-                        chains.update(logId, chain -> ages.raise(logId, chain).checkpointed(checkpoint)));
+                        chains.update(logId, chain -> aged(logId, chain, table).checkpointed(checkpoint)));
                 long released = table.rounds().droppableBelow(logId);
-                if (!withoutOld(left, writer, table, released).equals(left)) {
+                if (!withoutOld(left, logId, table, released).equals(left)) {
                     long below = Math.min(released, backup.neededFrom(logId, table.retention(), backupAgeMs));
-                    left = fence.drop(logId, chain -> withoutOld(chain, writer, table, below))
+                    left = fence.drop(logId, chain -> withoutOld(chain, logId, table, below))
                             .orElse(left);
                 }
                 ages.note(logId, left);
-                if (table.rounds().gated()) {
-                    wantedBelow.put(logId, soonOldBelow(left, writer, table));
+                if (PackTiers.isPack(logId)) {
+                    left.ledgers().forEach(ledger -> endedBelow.merge(logId, ledger.end(), Math::max));
                 }
-                if (left.isSpent() && !withOlderLogs.contains(writer.node()) && isForgotten(writer, table)) {
-                    Map<Long, Chain> spent = removable.computeIfAbsent(writer.node(), node -> new TreeMap<>());
+                if (table.rounds().gated()) {
+                    wantedBelow.put(logId, soonOldBelow(left, logId, table));
+                }
+                boolean isForgotten =
+                        PackTiers.isPack(logId) ? isPackForgotten(logId, survey) : isForgotten(writer, table);
+                if (left.isSpent() && !withOlderLogs.contains(series) && isForgotten) {
+                    Map<Long, Chain> spent = removable.computeIfAbsent(series, same -> new TreeMap<>());
                     spent.put(logId, left);
-                    blocksLaterLogs = mayEndOlderLedgers(left, table) && !removeAll(spent);
+                    blocksLaterLogs = (PackTiers.isPack(logId) || mayEndOlderLedgers(left, table)) && !removeAll(spent);
                 }
             }
             if (blocksLaterLogs) {
-                withOlderLogs.add(writer.node());
+                withOlderLogs.add(series);
             }
         }
         wanted = LogCut.below(wantedBelow);
+        endedPacks = LogCut.below(endedBelow);
         removedLogs = table.rounds().cut().fronts().stream()
                 .map(LogCut.Front::logId)
                 .filter(logId -> live.contains(self) && RepairPlan.keeperOf(logId, live) == self)
@@ -108,23 +121,43 @@ public final class Expirer {
         return survey.logIds();
     }
 
+    /** Passes follow the own logs' short age, so a pack's chain isn't written for each. */
+    private Chain aged(long logId, Chain chain, Table table) {
+        Chain raised = ages.raise(logId, chain);
+        long leastMs = PackTiers.grainOf(PackTiers.of(logId), table).toMillis() / AGES_STORED_PER_GRAIN;
+        boolean isWorthStoring = !PackTiers.isPack(logId)
+                || IntStream.range(0, chain.ledgers().size())
+                        .anyMatch(i -> raised.ledgers().get(i).ageMs()
+                                        - chain.ledgers().get(i).ageMs()
+                                >= leastMs);
+        return isWorthStoring ? raised : chain;
+    }
+
     /** What the last pass found nearly old enough. */
     ExpiryWish wish(LogCut forSize) {
-        return new ExpiryWish(wanted, forSize, removedLogs);
+        return new ExpiryWish(wanted, forSize, removedLogs, endedPacks, false);
     }
 
     /** Asks ahead of time, so that a ledger has usually been released when it is old enough. Gives 0 if none is near that. */
-    private static long soonOldBelow(Chain chain, Incarnation writer, Table table) {
-        Retention retention = table.logRetention();
-        long ageMs = retention.ageMs() - GRAINS_AHEAD * retention.grain().toMillis();
-        Chain left = chain.expire(ledger -> ledger.ageMs() >= ageMs, table.mayReplay(writer), Long.MAX_VALUE);
+    private static long soonOldBelow(Chain chain, long logId, Table table) {
+        long dueMs = table.reclaimAgeMsOf(logId);
+        // A pack that is asked for before its stay is over still has records that must be copied.
+        boolean isStay = PackTiers.isPack(logId) && dueMs == PackTiers.lifeMs(PackTiers.of(logId));
+        long ageMs = isStay
+                ? dueMs
+                : dueMs - GRAINS_AHEAD * table.logRetention().grain().toMillis();
+        Chain left = chain.expire(ledger -> ledger.ageMs() >= ageMs, PackTiers.mayReplay(logId, table), Long.MAX_VALUE);
         return left.equals(chain) ? 0 : left.firstKept();
     }
 
     /** A round on full disks may release only the front of an old ledger, where the engine can drop that. */
-    private static Chain withoutOld(Chain chain, Incarnation writer, Table table, long released) {
+    private static Chain withoutOld(Chain chain, long logId, Table table, long released) {
+        if (PackTiers.isPack(logId)) {
+            // Only archives lead into a pack, and a release says that none does any more. So its age doesn't matter.
+            return table.rounds().gated() ? chain.dropBelow(released, false, released) : chain;
+        }
         long ageMs = table.logRetention().ageMs();
-        boolean mayBeReplayed = table.mayReplay(writer);
+        boolean mayBeReplayed = table.mayReplay(Incarnation.ofLog(logId));
         Chain left = chain.expire(ledger -> ledger.ageMs() >= ageMs, mayBeReplayed, released);
         Ledger oldest = left.ledgers().isEmpty() ? null : left.ledgers().get(0);
         boolean cutThrough = oldest != null && !oldest.isOpen() && oldest.ageMs() >= ageMs && released < oldest.end();
@@ -178,6 +211,17 @@ public final class Expirer {
             scheduler.sleepNanos(CATCH_UP_POLL.toNanos());
         }
         return tables.get();
+    }
+
+    /**
+     * An older incarnation may have begun a pack of that tier since the survey. Nothing can lead there if its own log had been
+     * removed by then, as those of all older ones were before this writer's.
+     */
+    private boolean isPackForgotten(long logId, ChainStore.Survey survey) {
+        long ownLog = Incarnation.ofLog(logId).logId();
+        return chains.remembered(ownLog).equals(Chain.REMOVED)
+                && Collections.binarySearch(survey.logIds(), ownLog) < 0
+                && chains.removed().hasRoomFor(logId);
     }
 
     /** An older incarnation that isn't buried may have no chain yet, and must not be counted as removed too. */

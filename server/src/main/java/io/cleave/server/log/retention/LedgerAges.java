@@ -72,7 +72,7 @@ final class LedgerAges {
             if (!ledger.isOpen()) {
                 long endedBy = now - TimeUnit.MILLISECONDS.toNanos(ledger.ageMs());
                 after.put(ledger.id(), Math.min(endedBy, before.getOrDefault(ledger.id(), endedBy)));
-                if (ledger.id() >= Ledger.id(backup.tableVersion() + 1, Ledger.writer(ledger.id()), 0)) {
+                if (Ledger.tableVersion(ledger.id()) > backup.tableVersion()) {
                     backedUpByNanos = Math.min(backedUpByNanos, endedBy);
                 }
             }

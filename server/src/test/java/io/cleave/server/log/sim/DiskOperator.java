@@ -7,9 +7,12 @@ import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.sim.Cluster;
 import io.cleave.core.sim.Nemesis;
 import io.cleave.core.sim.World;
+import io.cleave.core.table.PackTiers;
+import io.cleave.core.table.Table;
 import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.Copy;
 import io.cleave.server.log.chain.Ledger;
+import io.cleave.server.log.retention.CopyReport;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -67,6 +70,15 @@ final class DiskOperator {
                 return;
             }
         }
+        Table table = cluster.store.table();
+        List<Ledger> openPacks = logs.audit.allLedgers().stream()
+                .filter(ledger ->
+                        ledger.isOpen() && Ledger.tier(ledger.id()) != PackTiers.NONE && ledger.isWrittenOff(table))
+                .toList();
+        CopyReport.of(openPacks, table).awaitedDisks().stream()
+                .findFirst()
+                .filter(node -> isEverythingOnAttachedDisks())
+                .ifPresent(node -> acceptLoss(logs.machines().get(node)));
     }
 
     private boolean isWrittenOff(long ledgerId) {

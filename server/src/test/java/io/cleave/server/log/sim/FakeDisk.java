@@ -2,9 +2,11 @@ package io.cleave.server.log.sim;
 
 import io.cleave.server.log.builtin.bookie.DiskSpace;
 import io.cleave.server.log.builtin.disk.FileId;
+import io.cleave.server.log.chain.Ledger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +15,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** What survives a bookie's crash: files of entries, and an index to them. It can be rolled back and damaged. */
 final class FakeDisk {
@@ -31,8 +32,8 @@ final class FakeDisk {
         /** How much longer it is than its entries, as a reused spare file is if a crash left it unfinished. */
         long unusedBytes;
 
-        File(long number) {
-            id = new FileId(number, 0);
+        File(int tier, long sequence) {
+            id = FileId.of(tier, sequence, 0);
         }
 
         long bytes() {
@@ -56,7 +57,7 @@ final class FakeDisk {
     private final List<File> files = new ArrayList<>();
     private final Map<Long, NavigableMap<Long, Frame>> index = new TreeMap<>();
     private final Set<Frame> damaged = Collections.newSetFromMap(new IdentityHashMap<>());
-    private @Nullable File current;
+    private final Map<Integer, File> current = new HashMap<>();
     private long mostUsedBytes;
     private long filesBegun;
     private long usedBytes;
@@ -79,12 +80,12 @@ final class FakeDisk {
     }
 
     void write(Frame frame) {
-        if (current == null) {
-            current = new File(filesBegun++);
-            files.add(current);
-        }
-        current.frames.add(frame);
-        current.writtenAt = frame.writtenAt();
+        File file = current.computeIfAbsent(Ledger.tier(frame.ledgerId()), tier -> {
+            files.add(new File(tier, filesBegun++));
+            return files.get(files.size() - 1);
+        });
+        file.frames.add(frame);
+        file.writtenAt = frame.writtenAt();
         usedBytes += frame.bytesOnDisk();
         mostUsedBytes = Math.max(mostUsedBytes, usedBytes);
         enter(frame);
@@ -135,7 +136,11 @@ final class FakeDisk {
     }
 
     void finishFile() {
-        current = null;
+        current.clear();
+    }
+
+    void finishFile(int tier) {
+        current.remove(tier);
     }
 
     List<File> files() {
@@ -143,7 +148,7 @@ final class FakeDisk {
     }
 
     List<File> finishedFiles() {
-        return files.stream().filter(file -> file != current).toList();
+        return files.stream().filter(file -> !current.containsValue(file)).toList();
     }
 
     void delete(File file) {

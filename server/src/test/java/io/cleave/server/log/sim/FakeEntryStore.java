@@ -171,6 +171,11 @@ final class FakeEntryStore implements Entries {
     }
 
     @Override
+    public void beginAnotherFile(int tier) {
+        disk.finishFile(tier);
+    }
+
+    @Override
     public Map<FileId, Long> fileSizes() {
         Map<FileId, Long> sizes = new LinkedHashMap<>();
         disk.files().forEach(file -> sizes.put(file.id, file.bytes() + file.unusedBytes));

@@ -7,6 +7,7 @@ import io.cleave.core.log.LostEntryException;
 import io.cleave.core.sim.Host;
 import io.cleave.core.sim.World;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.PackTiers;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.wire.Envelope;
 import io.cleave.server.log.chain.Chain;
@@ -28,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -107,6 +109,13 @@ final class LogAudit {
 
     Set<Long> logIds() {
         return logs.keySet();
+    }
+
+    /** By log, the first entry that its chain has now. */
+    LongUnaryOperator starts() {
+        Map<Long, Long> starts = new HashMap<>();
+        logs.forEach((logId, log) -> starts.put(logId, log.chain.firstKept()));
+        return logId -> starts.getOrDefault(logId, 0L);
     }
 
     Chain chainOf(long logId) {
@@ -276,7 +285,7 @@ final class LogAudit {
         Log log = log(logId);
         Chain before = log.chain;
         log.chain = chain;
-        world.trace(() -> "CHAIN " + Incarnation.ofLog(logId) + " " + chain);
+        world.trace(() -> "CHAIN " + PackTiers.nameOf(logId) + " " + chain);
         announce(logId, before, chain);
         sizeRule.chainChanged(before, chain);
         if (chain.equals(Chain.REMOVED)) {
@@ -325,7 +334,10 @@ final class LogAudit {
                             || (!table.rounds().suspended()
                                     && newest < table.rounds().released().of(logId)),
                     () -> "expired, though no round had released it: " + name(logId, newest));
-            if (ageMs < table.logRetention().ageMs()) {
+            if (PackTiers.isPack(logId)) {
+                world.require(table.rounds().gated(), () -> "a pack expired without the gate: " + name(logId, newest));
+                layer.packsDropped++;
+            } else if (ageMs < table.logRetention().ageMs()) {
                 world.require(table.retention().limitsSize(), () -> "expired too soon: " + name(logId, newest));
                 sizeRule.dropped(
                         logId,
@@ -335,7 +347,7 @@ final class LogAudit {
                 layer.moments.announce(LogMoment.DROPPED_FOR_SIZE, List.of(writerOf(logId)));
             }
             world.require(
-                    newest < log(logId).replayFrom || !table.mayReplay(Incarnation.ofLog(logId)),
+                    newest < log(logId).replayFrom || !PackTiers.mayReplay(logId, table),
                     () -> "expired, though an heir may need it: " + name(logId, newest));
             layer.moments.announce(LogMoment.EXPIRED, List.of(writerOf(logId)));
         }
@@ -407,6 +419,6 @@ final class LogAudit {
     }
 
     private static String name(long logId, long entry) {
-        return "entry " + entry + " of log " + Incarnation.ofLog(logId);
+        return "entry " + entry + " of log " + PackTiers.nameOf(logId);
     }
 }

@@ -42,12 +42,15 @@ final class LogSimulation {
     private final World world;
     private final Cluster cluster;
     private final Setup setup;
-    private final RealLogs logs;
+    final RealLogs logs;
     private final Set<StorageNemesis.Fault> struck = EnumSet.noneOf(StorageNemesis.Fault.class);
 
     private LogSimulation(World world, Function<World, Setup> setups) {
+        this(world, Setup.drawShape(world), setups);
+    }
+
+    LogSimulation(World world, ClusterShape shape, Function<World, Setup> setups) {
         this.world = world;
-        ClusterShape shape = Setup.drawShape(world);
         setup = setups.apply(world);
         world.trace(() -> shape + " " + setup);
         logs = RealLogs.underNewCluster(world, shape, setup);
@@ -78,9 +81,7 @@ final class LogSimulation {
         }
         // Once repair is done the next disk may fail, which shows whether the copies were really made.
         do {
-            StorageNemesis nemesis = new StorageNemesis(simulation.logs, simulation.struck);
-            simulation.runWithFaults(nemesis);
-            simulation.requireRecovery(nemesis);
+            simulation.strikeAndRecover();
         } while (simulation.world.chance(0.15));
         if (withRounds) {
             simulation.requireExpiry();
@@ -90,6 +91,12 @@ final class LogSimulation {
                 simulation.struck,
                 simulation.logs.audit.acknowledgedEntries(),
                 simulation.world.now());
+    }
+
+    void strikeAndRecover() {
+        StorageNemesis nemesis = new StorageNemesis(logs, struck);
+        runWithFaults(nemesis);
+        requireRecovery(nemesis);
     }
 
     private void runWithFaults(StorageNemesis nemesis) {

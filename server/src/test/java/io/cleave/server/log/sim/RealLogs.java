@@ -53,6 +53,7 @@ final class RealLogs implements LogLayer {
     private final Map<Host, Logs> newestLogs = new HashMap<>();
     private Consumer<Host> onAppend = writer -> {};
     private boolean zoned;
+    int packsDropped;
 
     private RealLogs(Cluster cluster, Setup setup) {
         this.cluster = cluster;

@@ -39,10 +39,10 @@ public final class DistrustingBookie extends PlainBookie {
     /** By ledger: how many entries the store had accepted when the fence came. */
     private final Map<Long, Long> fencedAfter = new HashMap<>();
 
-    /** By writer's node. A fence is deleted with its ledger, so this takes its place until a restart distrusts all. */
+    /** By series. A fence is deleted with its ledger, so this takes its place until a restart distrusts all. */
     private final Map<Integer, Long> deletedThrough = new HashMap<>();
 
-    /** By writer's node. */
+    /** By series. */
     private final Map<Integer, Long> newestLedgers = new HashMap<>();
 
     private volatile LongConsumer onNewLedger = ledgerId -> {};
@@ -84,7 +84,7 @@ public final class DistrustingBookie extends PlainBookie {
 
     public void delete(long ledgerId) throws IOException {
         synchronized (door) {
-            deletedThrough.merge(Ledger.writer(ledgerId), ledgerId, Math::max);
+            deletedThrough.merge(Ledger.series(ledgerId), ledgerId, Math::max);
             fencedAfter.keySet().removeIf(this::isDeleted);
         }
         store.forget(ledgerId);
@@ -232,9 +232,9 @@ public final class DistrustingBookie extends PlainBookie {
     }
 
     private void noteLedger(long ledgerId) {
-        Long newest = newestLedgers.get(Ledger.writer(ledgerId));
+        Long newest = newestLedgers.get(Ledger.series(ledgerId));
         if (newest == null || ledgerId > newest) {
-            newestLedgers.put(Ledger.writer(ledgerId), ledgerId);
+            newestLedgers.put(Ledger.series(ledgerId), ledgerId);
             onNewLedger.accept(ledgerId);
         }
     }
@@ -244,7 +244,7 @@ public final class DistrustingBookie extends PlainBookie {
     }
 
     private boolean isDeleted(long ledgerId) {
-        return ledgerId <= deletedThrough.getOrDefault(Ledger.writer(ledgerId), -1L);
+        return ledgerId <= deletedThrough.getOrDefault(Ledger.series(ledgerId), -1L);
     }
 
     private static BookieException unknown() {

@@ -1,6 +1,7 @@
 package io.cleave.server.log.builtin.close;
 
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.PackTiers;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.wire.Bookies;
 import io.cleave.server.log.chain.Chain;
@@ -64,11 +65,15 @@ public final class LogCloser {
     /** A log without a chain is closed as empty, which is right only if it never took a write. */
     private Chain checkNotMissing(long logId, Chain chain) {
         Incarnation writer = Incarnation.ofLog(logId);
-        if (chain.equals(Chain.UNWRITTEN) && tables.get().reliesOnLogOf(writer)) {
+        // Nobody asks for a pack that was never written, but one may be younger than a restored backup.
+        boolean wasWritten = PackTiers.isPack(logId)
+                ? !chains.isOfEarlierEpoch(writer.joinedAt())
+                : tables.get().reliesOnLogOf(writer);
+        if (chain.equals(Chain.UNWRITTEN) && wasWritten) {
             throw new IllegalStateException(
                     ("the store has no chain for the log of %s, which was written to. Check that"
                                     + " the node had the same store.members and store.root as the coordinators")
-                            .formatted(writer));
+                            .formatted(PackTiers.nameOf(logId)));
         }
         return chain;
     }
@@ -86,6 +91,7 @@ public final class LogCloser {
         boolean emptied =
                 table.tableEpoch() > 0 && closed.end() == 0 && !copies.isEmpty() && table.reliesOnLogOf(writer);
         if (emptied
+                && !PackTiers.isPack(logId)
                 && copies.stream()
                         .noneMatch(copy -> copy.isLossAccepted(table)
                                 && !chains.isOfEarlierEpoch(Objects.requireNonNull(table.member(copy.node()))

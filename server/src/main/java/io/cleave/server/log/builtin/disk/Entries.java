@@ -53,6 +53,8 @@ public interface Entries {
 
     void beginAnotherFile() throws IOException;
 
+    void beginAnotherFile(int tier) throws IOException;
+
     Map<FileId, Long> fileSizes() throws IOException;
 
     Map<FileId, Set<Long>> filesUntouchedFor(Duration age) throws IOException;

@@ -1,11 +1,13 @@
 package io.cleave.server.log.builtin.disk;
 
+import io.cleave.core.table.PackTiers;
 import io.cleave.server.log.builtin.disk.io.Access;
 import io.cleave.server.log.builtin.disk.io.BlockWriter;
 import io.cleave.server.log.builtin.disk.io.Fingerprint;
 import io.cleave.server.log.builtin.disk.io.GradualFreeing;
 import io.cleave.server.log.builtin.disk.io.OwnFolder;
 import io.cleave.server.log.builtin.disk.io.SpareFiles;
+import io.cleave.server.log.chain.Ledger;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,21 +16,25 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The files that a bookie keeps entries in, all ledgers mixed, in order of arrival. Thread-safe. */
+/**
+ * The files that a bookie keeps entries in, in order of arrival. Only whole files are freed, so each tier has files of its own, in
+ * which all its ledgers are mixed. Thread-safe.
+ */
 final class EntryFiles implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(EntryFiles.class);
     static final long FULL_FILE_BYTES = 256 << 20;
@@ -69,10 +75,13 @@ final class EntryFiles implements AutoCloseable {
     /** Since when each finished file has looked as it does. Its own date says too little once the clock is set back. */
     private final Map<FileId, Sighting> sightings = new ConcurrentHashMap<>();
 
-    private @Nullable FileAppender current;
+    /** By tier. */
+    private final Map<Integer, FileAppender> current = new TreeMap<>();
 
-    /** Every file below this is finished, and its entries are in the index. */
-    private volatile long newest;
+    /** Every other file that has been begun is finished, and its entries are in the index. */
+    private final Set<FileId> unfinished = ConcurrentHashMap.newKeySet();
+
+    private volatile long nextSequence;
 
     /** @param numberedAfter the index may remember a file that the disk has lost */
     EntryFiles(Path folder, Access access, long fullFileBytes, SpareFiles spares, long numberedAfter)
@@ -81,7 +90,7 @@ final class EntryFiles implements AutoCloseable {
         this.spares = spares;
         this.folder = folder;
         this.access = access;
-        newest = 1 + list(folder).stream().mapToLong(FileId::number).reduce(numberedAfter, Math::max);
+        nextSequence = 1 + list(folder).stream().mapToLong(FileId::sequence).reduce(numberedAfter, Math::max);
         own = new OwnFolder(folder);
     }
 
@@ -89,7 +98,7 @@ final class EntryFiles implements AutoCloseable {
     static List<FileId> list(Path folder) throws IOException {
         try (Stream<Path> paths = Files.list(folder)) {
             return paths.flatMap(path -> FileId.parse(path.getFileName().toString()).stream())
-                    .sorted(Comparator.comparingLong(FileId::number))
+                    .sorted(FileId.BY_AGE)
                     .toList();
         }
     }
@@ -97,30 +106,73 @@ final class EntryFiles implements AutoCloseable {
     void writeAndSync(List<ByteBuf> entries, Listener listener) throws IOException {
         lock.lock();
         try {
-            if (current != null && (current.bytes() >= fullFileBytes || current.wasChangedByOthers())) {
-                finish(listener);
+            if (hasPacks(entries)) {
+                Map<Integer, List<ByteBuf>> byTier = entries.stream()
+                        .collect(Collectors.groupingBy(EntryFiles::tierOf, TreeMap::new, Collectors.toList()));
+                for (Map.Entry<Integer, List<ByteBuf>> each : byTier.entrySet()) {
+                    writeAndSync(each.getKey(), each.getValue(), listener);
+                }
+            } else {
+                writeAndSync(PackTiers.NONE, entries, listener);
             }
-            if (current == null) {
-                own.check();
-                FileId file = new FileId(newest, salts.nextLong());
-                writtenBytes.put(file, 0L);
-                spares.reuseOrCreate(file.in(folder));
-                current = new FileAppender(folder, file, access, buffer);
-            }
-            listener.stored(current.writeAndSync(entries));
-            writtenBytes.put(current.file(), current.bytes());
         } finally {
             lock.unlock();
         }
     }
 
-    /** The next entry begins another file. */
+    private void writeAndSync(int tier, List<ByteBuf> entries, Listener listener) throws IOException {
+        FileAppender appender = current.get(tier);
+        if (appender == null || appender.bytes() >= fullFileBytes || appender.wasChangedByOthers()) {
+            finish(tier, listener);
+            appender = begin(tier);
+        }
+        listener.stored(appender.writeAndSync(entries));
+        writtenBytes.put(appender.file(), appender.bytes());
+    }
+
+    private static boolean hasPacks(List<ByteBuf> entries) {
+        for (ByteBuf entry : entries) {
+            if (tierOf(entry) != PackTiers.NONE) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static int tierOf(ByteBuf entry) {
+        return Ledger.tier(entry.getLong(entry.readerIndex()));
+    }
+
+    /** A pack's file is seldom filled, and would keep the rest of a spare from being freed. */
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the lock's holder changes it.
+    private FileAppender begin(int tier) throws IOException {
+        own.check();
+        FileId file = FileId.of(tier, nextSequence, salts.nextLong());
+        unfinished.add(file);
+        nextSequence++;
+        writtenBytes.put(file, 0L);
+        if (tier == PackTiers.NONE) {
+            spares.reuseOrCreate(file.in(folder));
+        } else {
+            Files.createFile(file.in(folder));
+        }
+        FileAppender appender = new FileAppender(folder, file, access, buffer);
+        current.put(tier, appender);
+        return appender;
+    }
+
+    /** The next entry of any tier begins another file. */
     void finish(Listener listener) throws IOException {
+        for (FileId file : List.copyOf(unfinished)) {
+            finish(file.tier(), listener);
+        }
+    }
+
+    void finish(int tier, Listener listener) throws IOException {
         lock.lock();
         try {
-            FileAppender last = current;
+            FileAppender last = current.remove(tier);
             if (last != null) {
-                current = null;
                 try (last) {
                     if (last.wasChangedByOthers()) {
                         listener.changed(last.file());
@@ -131,7 +183,7 @@ final class EntryFiles implements AutoCloseable {
                         unfilled.add(new Unfilled(last.file(), last.bytes()));
                     }
                 } finally {
-                    newest = last.file().number() + 1;
+                    unfinished.remove(last.file());
                 }
             }
         } finally {
@@ -143,8 +195,10 @@ final class EntryFiles implements AutoCloseable {
     void finishIfChanged(Listener listener) throws IOException {
         lock.lock();
         try {
-            if (current != null && current.wasChangedByOthers()) {
-                finish(listener);
+            for (FileAppender appender : List.copyOf(current.values())) {
+                if (appender.wasChangedByOthers()) {
+                    finish(appender.file().tier(), listener);
+                }
             }
         } finally {
             lock.unlock();
@@ -158,7 +212,7 @@ final class EntryFiles implements AutoCloseable {
     }
 
     boolean isFinished(FileId file) {
-        return file.number() < newest;
+        return file.sequence() < nextSequence && !unfinished.contains(file);
     }
 
     List<FileId> finishedAndUntouchedFor(Duration age) throws IOException {
@@ -216,9 +270,9 @@ final class EntryFiles implements AutoCloseable {
     @Override
     public void close() throws IOException {
         own.close();
-        if (current != null) {
-            current.close();
-            current = null;
+        for (FileAppender appender : current.values()) {
+            appender.close();
         }
+        current.clear();
     }
 }

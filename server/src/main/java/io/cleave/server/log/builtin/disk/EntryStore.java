@@ -54,7 +54,7 @@ public final class EntryStore implements Entries, AutoCloseable {
         Access access = Access.bestIn(folder);
         SpareFiles spares =
                 new SpareFiles(folder, () -> limits.hasRoomForSpares().test(folder), System::nanoTime);
-        files = new EntryFiles(folder, access, limits.fullFileBytes(), spares, index.highestFileNumber());
+        files = new EntryFiles(folder, access, limits.fullFileBytes(), spares, index.highestSequence());
         reader = new FrameReader(folder, access, allocator);
         checker = new FileChecker(folder, index, files, reader);
         contents = new FileContents(folder, index, checker);
@@ -229,10 +229,15 @@ public final class EntryStore implements Entries, AutoCloseable {
         return contents.of(file, partBytes);
     }
 
-    /** Finishes the current file at once, so that it can expire even if no further entry comes. */
+    /** Finishes the current files at once, so that they can expire even if no further entry comes. */
     @Override
     public void beginAnotherFile() throws IOException {
         files.finish(checker);
+    }
+
+    @Override
+    public void beginAnotherFile(int tier) throws IOException {
+        files.finish(tier, checker);
     }
 
     /** Of every file of entries, oldest first. One from an earlier run may seem larger than its entries. */

@@ -1,5 +1,6 @@
 package io.cleave.server.log.builtin.disk;
 
+import io.cleave.core.table.PackTiers;
 import io.cleave.server.log.builtin.disk.io.Access;
 import io.cleave.server.log.builtin.disk.io.BlockWriter;
 import io.cleave.server.log.builtin.disk.io.Fingerprint;
@@ -106,7 +107,8 @@ final class FileAppender implements AutoCloseable {
         preallocation.wrote(blocks.end() - start);
         boolean lengthened = blocks.end() > allocatedUpTo;
         if (lengthened) {
-            allocatedUpTo = blocks.writeZeros(preallocation.bytesAhead());
+            // Zeros at the end of a pack's file would stay for as long as it does.
+            allocatedUpTo = blocks.writeZeros(file.tier() == PackTiers.NONE ? preallocation.bytesAhead() : 0);
         }
         Fingerprint written = Fingerprint.of(path);
         channel.force(false);

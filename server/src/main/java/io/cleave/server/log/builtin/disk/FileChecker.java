@@ -5,16 +5,16 @@ import io.cleave.server.log.builtin.disk.io.Fingerprint;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,20 +39,19 @@ final class FileChecker implements EntryFiles.Listener {
     private final Index index;
     private final EntryFiles files;
     private final FrameReader reader;
-    private final NavigableSet<FileId> unchecked =
-            new ConcurrentSkipListSet<>(Comparator.comparingLong(FileId::number));
+    private final NavigableSet<FileId> unchecked = new ConcurrentSkipListSet<>(FileId.BY_AGE);
 
     /** They are vouched for meanwhile, since nothing speaks against them. */
-    private final NavigableSet<FileId> awaitingReadBack =
-            new ConcurrentSkipListSet<>(Comparator.comparingLong(FileId::number));
+    private final NavigableSet<FileId> awaitingReadBack = new ConcurrentSkipListSet<>(FileId.BY_AGE);
 
     /** What is left of the file that is being read back. */
     private Iterator<FileLocation> readingBack = Collections.emptyIterator();
 
-    /** The runs of the files up to this number have been counted. */
-    private long countedThrough;
+    /** By tier. The runs of its files up to this number have been counted. */
+    private final Map<Integer, Long> countedThrough = new HashMap<>();
 
-    private volatile @Nullable FileLocation firstInNewestFile;
+    /** By tier. */
+    private final Map<Integer, FileLocation> firstInNewestFile = new ConcurrentHashMap<>();
 
     FileChecker(Path folder, Index index, EntryFiles files, FrameReader reader) {
         this.folder = folder;
@@ -86,10 +85,10 @@ final class FileChecker implements EntryFiles.Listener {
     @Override
     public void stored(List<FileLocation> places) throws IOException {
         index.add(places);
-        if (firstInNewestFile == null
-                || !firstInNewestFile.file().equals(places.get(0).file())) {
-            firstInNewestFile = places.get(0);
-        }
+        firstInNewestFile.merge(
+                places.get(0).file().tier(),
+                places.get(0),
+                (first, next) -> first.file().equals(next.file()) ? first : next);
     }
 
     /** The writer knows what is in a file that it has just finished, unless something has happened to it meanwhile. */
@@ -109,7 +108,7 @@ final class FileChecker implements EntryFiles.Listener {
 
     /** A file that is emptied in the very moment before a write is as long afterwards as the writer expects. */
     private boolean hasLostItsStart(FileId file) throws IOException {
-        FileLocation first = firstInNewestFile;
+        FileLocation first = firstInNewestFile.get(file.tier());
         try (ReadAheadBuffer readAhead = reader.beginVisit()) {
             return first != null && first.file().equals(file) && !reader.isReadable(readAhead, first);
         }
@@ -127,7 +126,7 @@ final class FileChecker implements EntryFiles.Listener {
             if (files.isFinished(file) && !isAsChecked(file)) {
                 unchecked.add(file);
             } else if (!files.isFinished(file) && hasLostItsStart(file)) {
-                files.finish(this);
+                files.finish(file.tier(), this);
             }
         }
     }
@@ -184,11 +183,13 @@ final class FileChecker implements EntryFiles.Listener {
     /** Counts ahead of time, so that the questions after a restart cost a few look-ups each. */
     void countFinishedFiles() throws IOException, InterruptedException {
         for (FileId file : index.files()) {
-            if (file.number() > countedThrough && files.isFinished(file) && unchecked.isEmpty()) {
+            if (file.number() > countedThrough.getOrDefault(file.tier(), 0L)
+                    && files.isFinished(file)
+                    && unchecked.isEmpty()) {
                 for (Map.Entry<Long, Index.IdRange> ids : index.idsIn(file).entrySet()) {
                     count(ids.getKey(), ids.getValue().lowest());
                 }
-                countedThrough = file.number();
+                countedThrough.put(file.tier(), file.number());
             }
         }
     }

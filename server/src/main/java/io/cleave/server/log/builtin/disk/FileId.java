@@ -1,6 +1,7 @@
 package io.cleave.server.log.builtin.disk;
 
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -9,11 +10,28 @@ import java.util.regex.Pattern;
 /**
  * Names one file of entries.
  *
- * @param number rises with each new file
+ * @param number its upper bits are the tier whose ledgers it holds, and the others rise with each new file
  * @param salt random, and in the name so that no damage inside the file can take it away
  */
 public record FileId(long number, long salt) {
     private static final Pattern NAME = Pattern.compile("([0-7][0-9a-f]{15})-([0-9a-f]{16})\\.log");
+
+    private static final int TIER_SHIFT = 48;
+
+    /** In the order in which they were begun. */
+    static final Comparator<FileId> BY_AGE = Comparator.comparingLong(FileId::sequence);
+
+    public static FileId of(int tier, long sequence, long salt) {
+        return new FileId((long) tier << TIER_SHIFT | sequence, salt);
+    }
+
+    public int tier() {
+        return (int) (number >>> TIER_SHIFT);
+    }
+
+    public long sequence() {
+        return number & ((1L << TIER_SHIFT) - 1);
+    }
 
     static Optional<FileId> parse(String name) {
         Matcher parts = NAME.matcher(name);

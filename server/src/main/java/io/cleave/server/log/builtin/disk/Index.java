@@ -24,13 +24,12 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.WriteBatch;
 
 /**
- * Where each entry lies, and which ledgers each file has. It is told only of synced frames, in the order of the files,
+ * Where each entry lies, and which ledgers each file has. It is told only of synced frames, in the order of each tier's files,
  * by one thread. A crash takes its newest part away, and its {@link #mark} says from where to scan for that.
  *
  * <p>A write to RocksDB costs nearly as much CPU as a sync, so the newest places are gathered first. Whatever reads or
@@ -43,7 +42,7 @@ final class Index implements AutoCloseable {
     private static final int MAX_PLACES_GATHERED = 64;
     private static final int MAX_BYTES_GATHERED = 4 << 20;
 
-    /** Every sound frame before this is in the index. */
+    /** Every sound frame of its tier before this is in the index. */
     record Mark(long fileNumber, long offset) {}
 
     /** Includes both ends. */
@@ -61,14 +60,25 @@ final class Index implements AutoCloseable {
         }
     }
 
+    /** A tier's newest file. */
+    private static final class Newest {
+        final FileId file;
+        final Map<Long, IdRange> ids;
+        long end;
+
+        Newest(FileId file, Map<Long, IdRange> ids) {
+            this.file = file;
+            this.ids = ids;
+        }
+    }
+
     private final Rocks rocks;
     private final Inventory inventory;
-    private final Map<Long, IdRange> idsInNewestFile = new HashMap<>();
     private final AtomicBoolean forgotUnsaved = new AtomicBoolean();
     private final Queue<List<FileLocation>> gathered = new ConcurrentLinkedQueue<>();
     private int placesGathered;
     private long bytesGathered;
-    private @Nullable FileLocation newest;
+    private final Map<Integer, Newest> newestByTier = new HashMap<>();
     private long bytesSinceMark;
 
     Index(Path folder) throws IOException {
@@ -103,9 +113,9 @@ final class Index implements AutoCloseable {
         return inventory;
     }
 
-    Mark mark() throws IOException {
+    Mark mark(int tier) throws IOException {
         ByteBuffer value = rocks.use(
-                db -> ByteBuffer.wrap(Objects.requireNonNullElse(db.get(MARK.key(0, 0)), IndexKeys.value(0, 0))));
+                db -> ByteBuffer.wrap(Objects.requireNonNullElse(db.get(MARK.key(tier, 0)), IndexKeys.value(0, 0))));
         return new Mark(value.getLong(), value.getLong());
     }
 
@@ -154,29 +164,30 @@ final class Index implements AutoCloseable {
     }
 
     private void write(FileId file, List<List<FileLocation>> syncs) throws IOException {
-        if (newest == null || !newest.file().equals(file)) {
-            rocks.write(batch -> batch.put(FILE.key(file.number(), file.salt()), new byte[0]));
-            idsInNewestFile.clear();
-            idsInNewestFile.putAll(settledIdsIn(file));
-        }
-        try {
-            rocks.write(batch -> {
-                for (FileLocation place : Iterables.concat(syncs)) {
-                    add(place, batch);
-                }
-            });
-        } catch (IOException e) {
-            newest = null;
-            throw e;
-        }
+        Newest known = newestByTier.remove(file.tier());
+        Newest newest = known != null && known.file.equals(file) ? known : enter(file);
+        rocks.write(batch -> {
+            for (FileLocation place : Iterables.concat(syncs)) {
+                add(place, newest, batch);
+            }
+        });
+        // Not after a failure, when it may know of places that weren't written.
+        newestByTier.put(file.tier(), newest);
+    }
+
+    private Newest enter(FileId file) throws IOException {
+        rocks.write(batch -> batch.put(FILE.key(file.number(), file.salt()), new byte[0]));
+        return new Newest(file, settledIdsIn(file));
     }
 
     private void writeMark() throws IOException {
-        FileLocation last = newest;
-        if (last != null && bytesSinceMark > 0) {
+        if (!newestByTier.isEmpty() && bytesSinceMark > 0) {
             bytesSinceMark = 0;
-            rocks.write(batch ->
-                    batch.put(MARK.key(0, 0), IndexKeys.value(last.file().number(), last.end())));
+            rocks.write(batch -> {
+                for (Newest last : newestByTier.values()) {
+                    batch.put(MARK.key(last.file.tier(), 0), IndexKeys.value(last.file.number(), last.end));
+                }
+            });
             rocks.beginFlush();
         }
     }
@@ -212,12 +223,22 @@ final class Index implements AutoCloseable {
             for (keys.seek(FILE.key(0, 0)); FILE.isAt(keys); keys.next()) {
                 files.add(new FileId(IndexKeys.first(keys), IndexKeys.second(keys)));
             }
+            files.sort(FileId.BY_AGE);
             return files;
         });
     }
 
-    long highestFileNumber() throws IOException {
-        return files().stream().mapToLong(FileId::number).reduce(mark().fileNumber(), Math::max);
+    /** A file that came before its tier's mark would never be scanned. */
+    long highestSequence() throws IOException {
+        long marked = rocks.iterate(keys -> {
+            long highest = 0;
+            for (keys.seek(MARK.key(0, 0)); MARK.isAt(keys); keys.next()) {
+                highest = Math.max(
+                        highest, new FileId(ByteBuffer.wrap(keys.value()).getLong(), 0).sequence());
+            }
+            return highest;
+        });
+        return files().stream().mapToLong(FileId::sequence).reduce(marked, Math::max);
     }
 
     /** By ledger. A range may include ids that the file doesn't have. */
@@ -279,11 +300,11 @@ final class Index implements AutoCloseable {
         rocks.close();
     }
 
-    private void add(FileLocation place, WriteBatch batch) throws RocksDBException {
-        IdRange before = idsInNewestFile.get(place.ledgerId());
+    private void add(FileLocation place, Newest newest, WriteBatch batch) throws RocksDBException {
+        IdRange before = newest.ids.get(place.ledgerId());
         if (before == null || place.id() < before.lowest() || place.id() > before.highest()) {
             IdRange ids = (before == null ? new IdRange(place.id(), place.id()) : before).including(place.id());
-            idsInNewestFile.put(place.ledgerId(), ids);
+            newest.ids.put(place.ledgerId(), ids);
             batch.put(
                     LEDGER_IN_FILE.key(place.file().number(), place.ledgerId()),
                     IndexKeys.value(ids.lowest(), ids.highest()));
@@ -296,7 +317,7 @@ final class Index implements AutoCloseable {
             sums.writeTo(value);
         }
         batch.put(ENTRY.key(place.ledgerId(), place.id()), value.array());
-        newest = place;
+        newest.end = place.end();
         bytesSinceMark += place.end() - place.offset();
     }
 

@@ -9,7 +9,7 @@ import org.rocksdb.WriteBatch;
 
 /** The kinds of key in a bookie's RocksDB. A key is one byte for its kind and then two numbers, so keys sort by those. */
 enum IndexKeys {
-    /** No numbers. Its value is the {@link Index.Mark}. */
+    /** A tier. Its value is the {@link Index.Mark}. */
     MARK(0),
 
     /** A ledger and an id. Its value is the entry's {@link FileLocation}. */

@@ -14,7 +14,7 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** At a start, tells the index of every sound frame beyond its mark. For a new index that is the whole disk. */
+/** At a start, tells the index of every sound frame beyond its marks. For a new index that is the whole disk. */
 final class IndexRebuilder {
     private static final Logger LOG = LoggerFactory.getLogger(IndexRebuilder.class);
     private static final Duration BETWEEN_REPORTS = Duration.ofSeconds(30);
@@ -24,7 +24,7 @@ final class IndexRebuilder {
     private IndexRebuilder() {}
 
     static void run(Index index, Path folder) throws IOException {
-        List<Unread> unread = beyond(index.mark(), folder);
+        List<Unread> unread = beyondMarks(index, folder);
         long left = unread.stream().mapToLong(Unread::bytes).sum();
         IntervalLimiter reports = new IntervalLimiter(BETWEEN_REPORTS);
         for (Unread part : unread) {
@@ -36,9 +36,10 @@ final class IndexRebuilder {
         }
     }
 
-    private static List<Unread> beyond(Index.Mark mark, Path folder) throws IOException {
+    private static List<Unread> beyondMarks(Index index, Path folder) throws IOException {
         List<Unread> unread = new ArrayList<>();
         for (FileId file : EntryFiles.list(folder)) {
+            Index.Mark mark = index.mark(file.tier());
             if (file.number() >= mark.fileNumber()) {
                 long from = file.number() == mark.fileNumber() ? mark.offset() : 0;
                 unread.add(new Unread(file, from, Math.max(0, Files.size(file.in(folder)) - from)));

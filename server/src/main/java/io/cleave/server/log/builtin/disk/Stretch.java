@@ -14,8 +14,9 @@ import java.util.Map;
  */
 public record Stretch(FileId file, long ledgerId, long lowest, long highest, long endOffset, long bytes) {
     /** In the order in which the disk was given their last entries. */
-    public static final Comparator<Stretch> BY_ARRIVAL =
-            Comparator.<Stretch>comparingLong(stretch -> stretch.file.number()).thenComparingLong(Stretch::endOffset);
+    public static final Comparator<Stretch> BY_ARRIVAL = Comparator.<Stretch>comparingLong(
+                    stretch -> stretch.file.sequence())
+            .thenComparingLong(Stretch::endOffset);
 
     private record Key(long part, long ledgerId) {}
 

@@ -7,6 +7,7 @@ import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.ReclaimedEntryException;
 import io.cleave.core.log.RecordPosition;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.PackTiers;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.wire.BookieAnswer;
 import io.cleave.server.log.builtin.wire.Bookies;
@@ -477,7 +478,7 @@ public final class EntryReader {
         return new IOException("can't read entry %d of log %s: %s"
                 .formatted(
                         entry,
-                        Incarnation.ofLog(key.logId()),
+                        PackTiers.nameOf(key.logId()),
                         nodes.isEmpty()
                                 ? "the store is away or knows of no such entry"
                                 : "no good copy came from nodes " + nodes + adviceFor(key)));

@@ -2,6 +2,7 @@ package io.cleave.server.log.builtin.repair;
 
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
+import io.cleave.core.table.PackTiers;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.pace.Deadline;
 import io.cleave.server.log.chain.Chain;
@@ -21,9 +22,11 @@ import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -67,6 +70,9 @@ public final class Repairer implements AutoCloseable {
     private @Nullable Table soundAt;
 
     private List<Chain> soundChains = List.of();
+    private LongFunction<CompletableFuture<Long>> packCloser = logId -> CompletableFuture.completedFuture(0L);
+    private CompletableFuture<?> closing = CompletableFuture.completedFuture(null);
+
     private volatile long backlogEntries;
 
     public Repairer(
@@ -87,6 +93,12 @@ public final class Repairer implements AutoCloseable {
         this.scheduler = scheduler;
         random = scheduler.newRandom();
         scannedAt = scheduler.nanos();
+    }
+
+    /** No heir needs an evicted writer's packs closed, but only ended ledgers are repaired. */
+    public Repairer closePacksWith(LongFunction<CompletableFuture<Long>> closer) {
+        packCloser = closer;
+        return this;
     }
 
     public void start() {
@@ -113,6 +125,7 @@ public final class Repairer implements AutoCloseable {
         if (isChurning(table)) {
             return false;
         }
+        closeEvictedPacks(table);
         if (table == soundAt
                 && scheduler.nanos() - scannedAt < RESCAN_NANOS
                 && keptChains().equals(soundChains)) {
@@ -156,6 +169,18 @@ public final class Repairer implements AutoCloseable {
             }
         }
         return false;
+    }
+
+    /** It doesn't wait, since a pack whose disks are away mustn't hold up the repair of others. */
+    private void closeEvictedPacks(Table table) {
+        if (closing.isDone()) {
+            closing = CompletableFuture.allOf(kept.stream()
+                    .filter(logId -> PackTiers.isPack(logId) && table.hasEvicted(logId))
+                    // The failover goes first.
+                    .filter(logId -> table.isBuried(Incarnation.ofLog(logId)))
+                    .map(packCloser::apply)
+                    .toArray(CompletableFuture<?>[]::new));
+        }
     }
 
     private List<Chain> keptChains() {
@@ -232,7 +257,7 @@ public final class Repairer implements AutoCloseable {
             }
             LOG.warn(
                     "log {} goes on without its entries {} to {}, which {}",
-                    Incarnation.ofLog(job.logId()),
+                    PackTiers.nameOf(job.logId()),
                     hole.from(),
                     hole.to() - 1,
                     hole.isReclaimed() ? "had expired before the restore" : "an operator has given up");
@@ -264,7 +289,7 @@ public final class Repairer implements AutoCloseable {
                     "node {} has all of ledger {} of log {}",
                     target.id(),
                     job.ledger().id(),
-                    Incarnation.ofLog(job.logId()));
+                    PackTiers.nameOf(job.logId()));
         }
         return true;
     }

@@ -2,6 +2,7 @@ package io.cleave.server.log.builtin.space;
 
 import io.cleave.core.log.DiskUsage;
 import io.cleave.core.table.LogCut;
+import io.cleave.core.table.PackTiers;
 import io.cleave.core.table.Retention;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.bookie.DistrustingBookie;
@@ -19,11 +20,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
@@ -45,10 +49,8 @@ public final class DiskSweeper implements Sweeper {
     private final Scheduler scheduler;
     private final Rotation rotation;
 
-    /** The number of the file that is being written, or is about to be. 0 until the first has been finished. */
-    private long currentFile;
+    private final FileTurns turns;
 
-    private long fileBegunAtNanos;
     private LogCut wantedForSize = LogCut.NONE;
     private boolean awaitsBackup;
 
@@ -56,11 +58,10 @@ public final class DiskSweeper implements Sweeper {
         this.node = node;
         this.scheduler = scheduler;
         rotation = new Rotation(scheduler);
-        fileBegunAtNanos = scheduler.nanos();
-
         this.chains = chains;
         bookie = host.bookie();
         store = bookie.store();
+        turns = new FileTurns(store, scheduler);
         witness = new DiskWitness(node, store, losses);
     }
 
@@ -68,9 +69,9 @@ public final class DiskSweeper implements Sweeper {
     public void sweep(Table table, List<Long> logIds)
             throws IOException, InterruptedException, ExecutionException, TimeoutException {
         Retention retention = table.logRetention();
-        finishFileIfOlderThan(retention.grain());
+        turns.finishThoseDue(table);
         ChainLookup lookup = new ChainLookup(logIds, chains, scheduler);
-        Map<FileId, Set<Long>> oldFiles = store.filesUntouchedFor(retention.age());
+        Map<FileId, Set<Long>> oldFiles = oldFiles(table);
         Set<Long> ledgers = store.ledgers();
         Set<Long> inTurn = worthAskingAbout(ledgers, oldFiles.values(), lookup);
         boolean cuts = retention.limitsSize() && (inTurn.size() == ledgers.size() || needsRoom(retention));
@@ -94,9 +95,10 @@ public final class DiskSweeper implements Sweeper {
         awaitsBackup = isHeld
                 && (bookie.space().usage().level() != DiskUsage.Level.OK
                         || retention.isExceededBy(fileBytes() - retention.maxBytes() / 4));
-        for (Map.Entry<FileId, Set<Long>> file :
-                store.filesUntouchedFor(retention.age()).entrySet()) {
-            if (oldFiles.containsKey(file.getKey()) && haveAllExpired(file.getValue(), lookup)) {
+        for (Map.Entry<FileId, Set<Long>> file : oldFiles(table).entrySet()) {
+            boolean wasLookedAt =
+                    oldFiles.containsKey(file.getKey()) || file.getKey().tier() != PackTiers.NONE;
+            if (wasLookedAt && haveAllExpired(file.getValue(), lookup)) {
                 remove(file.getKey(), table.retention());
             }
         }
@@ -158,21 +160,31 @@ public final class DiskSweeper implements Sweeper {
         return true;
     }
 
-    /** A busy bookie fills its files sooner than that, and only full ones can be reused. */
-    private void finishFileIfOlderThan(Duration span) throws IOException {
-        long newest = store.fileSizes().keySet().stream()
-                .mapToLong(FileId::number)
-                .max()
-                .orElse(0);
-        boolean rolledByItself = currentFile > 0 && newest > currentFile;
-        if (rolledByItself) {
-            currentFile = newest;
-            fileBegunAtNanos = scheduler.nanos();
-        } else if (scheduler.nanos() - fileBegunAtNanos >= span.toNanos()) {
-            currentFile = newest + 1;
-            fileBegunAtNanos = scheduler.nanos();
-            store.beginAnotherFile();
+    /**
+     * The finished files that may go once their ledgers have expired. A pack's ledgers may go before their stay is over, and their
+     * file needn't wait for that once it holds none that this disk still serves.
+     */
+    private Map<FileId, Set<Long>> oldFiles(Table table) throws IOException {
+        Map<FileId, Set<Long>> old =
+                new LinkedHashMap<>(store.filesUntouchedFor(table.logRetention().age()));
+        Set<Long> held = store.ledgers();
+        Map<Integer, Set<FileId>> pastTheirStay = new HashMap<>();
+        for (FileId file : List.copyOf(old.keySet())) {
+            Set<Long> ledgers = Objects.requireNonNull(old.get(file));
+            if (file.tier() == PackTiers.NONE || (!ledgers.isEmpty() && Collections.disjoint(ledgers, held))) {
+                continue;
+            }
+            // The index may list nothing of a damaged file, so only its age can say that it may go.
+            if (ledgers.isEmpty() && !pastTheirStay.containsKey(file.tier())) {
+                Duration stay = PackTiers.retentionOf(file.tier(), table).age();
+                pastTheirStay.put(file.tier(), store.filesUntouchedFor(stay).keySet());
+            }
+            if (!ledgers.isEmpty()
+                    || !pastTheirStay.getOrDefault(file.tier(), Set.of()).contains(file)) {
+                old.remove(file);
+            }
         }
+        return old;
     }
 
     /** All that the disk holds, once it has forgotten the fronts of ledgers that the size limit has dropped. */

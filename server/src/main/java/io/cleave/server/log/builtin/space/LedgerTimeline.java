@@ -37,16 +37,16 @@ final class LedgerTimeline {
     /** @param isLarge by id, the ledgers that are too large to date as a whole. Their entries are taken to have come evenly */
     LedgerTimeline(Collection<Chain> chains, LongPredicate isLarge) {
         this.isLarge = isLarge;
-        // By node, when its next log began. A log may be closed long after that, but holds nothing younger.
+        // By series, when its next log began. A log may be closed long after that, but holds nothing younger.
         Map<Integer, Moment> nextLogs = new HashMap<>();
         chains.stream()
                 .map(Chain::ledgers)
                 .filter(ledgers -> !ledgers.isEmpty())
                 .sorted(Comparator.comparingLong(ledgers -> -ledgers.get(0).id()))
                 .forEach(ledgers -> {
-                    int writer = Ledger.writer(ledgers.get(0).id());
-                    add(ledgers, nextLogs.getOrDefault(writer, NEVER));
-                    nextLogs.put(writer, spanOf(ledgers.get(0)).began());
+                    int series = Ledger.series(ledgers.get(0).id());
+                    add(ledgers, nextLogs.getOrDefault(series, NEVER));
+                    nextLogs.put(series, spanOf(ledgers.get(0)).began());
                 });
         moments = spans.values().stream()
                 .flatMap(span -> Stream.of(span.began(), span.ended()))

@@ -17,7 +17,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
- * Hands out a disk's stretches, oldest first. One node's are in order by their ledgers' and entries' ids. Between nodes,
+ * Hands out a disk's stretches, oldest first. Those of one series are in order by their ledgers' and entries' ids. Between series,
  * what came from the writers is as old as its place on the disk says. What repair brought may lie anywhere, so its age
  * comes from the {@link LedgerTimeline}.
  */
@@ -29,9 +29,9 @@ final class OldestFirst {
 
     private final LedgerTimeline timeline;
     private final Predicate<Stretch> cameByRepair;
-    private final Map<Integer, Deque<Placed>> byWriter = new TreeMap<>();
+    private final Map<Integer, Deque<Placed>> bySeries = new TreeMap<>();
 
-    /** The oldest stretch of each writer. */
+    /** The oldest stretch of each series. */
     private final List<Placed> heads = new ArrayList<>();
 
     private final Set<Stretch> repaired = new HashSet<>();
@@ -53,13 +53,13 @@ final class OldestFirst {
                 .reversed());
         for (Stretch stretch : youngestFirst) {
             Deque<Placed> later =
-                    byWriter.computeIfAbsent(Ledger.writer(stretch.ledgerId()), node -> new ArrayDeque<>());
+                    bySeries.computeIfAbsent(Ledger.series(stretch.ledgerId()), series -> new ArrayDeque<>());
             Stretch first = later.isEmpty()
                     ? stretch
                     : Collections.min(List.of(stretch, later.element().noLaterThan()), Stretch.BY_ARRIVAL);
             later.addFirst(new Placed(stretch, Objects.requireNonNull(ledgers.get(stretch.ledgerId())), first));
         }
-        byWriter.keySet().forEach(this::advance);
+        bySeries.keySet().forEach(this::advance);
     }
 
     Optional<Stretch> next() {
@@ -75,7 +75,7 @@ final class OldestFirst {
         }
         oldest.ifPresent(head -> {
             heads.remove(head);
-            advance(Ledger.writer(head.ledger().id()));
+            advance(Ledger.series(head.ledger().id()));
         });
         return oldest.map(Placed::stretch);
     }
@@ -99,8 +99,8 @@ final class OldestFirst {
         return Math.max(writtenSince, timeline.beginningOf(written.ledger()));
     }
 
-    private void advance(int writer) {
-        Placed next = Objects.requireNonNull(byWriter.get(writer)).poll();
+    private void advance(int series) {
+        Placed next = Objects.requireNonNull(bySeries.get(series)).poll();
         if (next != null) {
             heads.add(next);
             if (!next.ledger().isOpen() && cameByRepair.test(next.stretch())) {

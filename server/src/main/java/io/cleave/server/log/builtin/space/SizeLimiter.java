@@ -1,9 +1,9 @@
 package io.cleave.server.log.builtin.space;
 
 import io.cleave.core.log.BackupMark;
-import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.LogCut;
 import io.cleave.core.table.Member;
+import io.cleave.core.table.PackTiers;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.bookie.DistrustingBookie;
 import io.cleave.server.log.builtin.disk.Stretch;
@@ -175,7 +175,7 @@ final class SizeLimiter {
     }
 
     private boolean mayReplay(long logId) {
-        return table.mayReplay(Incarnation.ofLog(logId));
+        return PackTiers.mayReplay(logId, table);
     }
 
     /** A writer sends its watermarks with each entry, and repair sends none. The chain dates an unreadable one too. */

@@ -1,6 +1,7 @@
 package io.cleave.server.log.builtin.write;
 
 import io.cleave.core.table.Retention;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -18,12 +19,14 @@ public record LedgerLimits(long maxBytes, long maxNanos, long maxNanosWithHole) 
     private static final int LEDGERS_PER_SIZE_GRAIN = 2;
 
     public static LedgerLimits of(Retention retention, int ledgersInChain) {
+        return of(retention, retention.grain(), ledgersInChain);
+    }
+
+    static LedgerLimits of(Retention retention, Duration grain, int ledgersInChain) {
         long factor = factorFor(ledgersInChain);
         return new LedgerLimits(
                 factor * Math.min(USUAL_BYTES, retention.grainBytes() / LEDGERS_PER_SIZE_GRAIN),
-                Math.min(
-                        factor * retention.grain().toNanos(),
-                        retention.longestGrain().toNanos()),
+                Math.min(factor * grain.toNanos(), retention.longestGrain().toNanos()),
                 factor * USUAL_NANOS_WITH_HOLE);
     }
 

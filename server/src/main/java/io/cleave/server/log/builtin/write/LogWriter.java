@@ -6,7 +6,7 @@ import io.cleave.core.Invariant;
 import io.cleave.core.log.DiskUsage;
 import io.cleave.core.log.Logs;
 import io.cleave.core.metrics.RoundTrip;
-import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.PackTiers;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.wire.AddSender;
 import io.cleave.server.log.builtin.wire.EntryIds;
@@ -233,9 +233,9 @@ public final class LogWriter implements Logs.Writer {
             if (full) {
                 LOG.warn(
                         "log {} refuses appends, because too few disks have room. Reads go on",
-                        Incarnation.ofLog(logId));
+                        PackTiers.nameOf(logId));
             } else {
-                LOG.info("log {} takes appends again, because enough disks have room", Incarnation.ofLog(logId));
+                LOG.info("log {} takes appends again, because enough disks have room", PackTiers.nameOf(logId));
             }
         }
     }
@@ -261,7 +261,7 @@ public final class LogWriter implements Logs.Writer {
             return;
         }
         if (policy.isOutOfIds(tables.get())) {
-            LOG.info("log {} ends, since it has no ids left for ledgers", Incarnation.ofLog(logId));
+            LOG.info("log {} ends, since it has no ids left for ledgers", PackTiers.nameOf(logId));
             rolling = true;
             record(() -> chains.update(logId, Chain::closing), stillWriting -> {});
             return;
@@ -335,7 +335,7 @@ public final class LogWriter implements Logs.Writer {
         }
         LOG.info(
                 "log {} moves to ledger {} on nodes {}: {}",
-                Incarnation.ofLog(logId),
+                PackTiers.nameOf(logId),
                 roll.next().id(),
                 roll.next().nodes(),
                 roll.reason());
@@ -408,7 +408,7 @@ public final class LogWriter implements Logs.Writer {
                                 return;
                             }
                             if (failure != null) {
-                                LOG.debug("can't update the chain of log {} yet", Incarnation.ofLog(logId), failure);
+                                LOG.debug("can't update the chain of log {} yet", PackTiers.nameOf(logId), failure);
                                 bookies.loop().schedule(() -> record(change, then), TICK_MILLIS, TimeUnit.MILLISECONDS);
                             } else if (chain.state() == Chain.State.WRITING) {
                                 then.accept(chain);
@@ -416,7 +416,7 @@ public final class LogWriter implements Logs.Writer {
                                 if (!chain.hasRoomForLedger()) {
                                     LOG.warn(
                                             "log {} ends, and its chain has no room for another ledger",
-                                            Incarnation.ofLog(logId));
+                                            PackTiers.nameOf(logId));
                                 }
                                 stopAsFenced();
                             }

@@ -3,6 +3,7 @@ package io.cleave.server.log.builtin.write;
 import io.cleave.core.metrics.RoundTrip;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
+import io.cleave.core.table.PackTiers;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.chain.Copy;
 import io.cleave.server.log.chain.Ledger;
@@ -40,6 +41,7 @@ public final class RollPolicy {
     record Roll(Ledger next, String reason) {}
 
     private final Incarnation writer;
+    private final int tier;
     private final int leastMembers;
 
     private final Random random;
@@ -62,8 +64,12 @@ public final class RollPolicy {
 
     /** @param foundingNodes so that the first node to join a new cluster doesn't take it for a cluster of one */
     public RollPolicy(Incarnation writer, int foundingNodes, Random random) {
+        this(writer, PackTiers.NONE, foundingNodes, random);
+    }
 
+    public RollPolicy(Incarnation writer, int tier, int foundingNodes, Random random) {
         this.writer = writer;
+        this.tier = tier;
         this.leastMembers = Math.min(Ledger.COPIES, foundingNodes);
         this.random = random;
         fullDisks = new FullDisks(writer.node());
@@ -188,13 +194,13 @@ public final class RollPolicy {
 
     /** Only a commit brings new ids, and a calm cluster makes none. */
     boolean isOutOfIds(Table table) {
-        return table.version() == lastVersion && serial == Ledger.SERIALS;
+        return table.version() == lastVersion && serial == Ledger.serials(tier);
     }
 
     private boolean mayJoin(Table table) {
         return table.isLive(writer)
                 && table.members().size() >= leastMembers
-                && (table.version() > lastVersion || (table.version() == lastVersion && serial < Ledger.SERIALS));
+                && (table.version() > lastVersion || (table.version() == lastVersion && serial < Ledger.serials(tier)));
     }
 
     private Set<Integer> noteStuck(Table table, WriteQuorum current, boolean hasSpare, long ageNanos, long now) {
@@ -253,7 +259,8 @@ public final class RollPolicy {
         if (current.ledger().id() == damagedLedgerId) {
             return Optional.of("a bookie has lost entries, and only an ended ledger is repaired");
         }
-        LedgerLimits limits = LedgerLimits.of(table.logRetention(), ledgersInChain);
+        LedgerLimits limits =
+                LedgerLimits.of(PackTiers.retentionOf(tier, table), PackTiers.grainOf(tier, table), ledgersInChain);
         if (ageNanos >= limits.maxNanosWithHole() && hasRepairableHole(current, now)) {
             return Optional.of("a bookie has missed entries, and only an ended ledger is repaired");
         }
@@ -278,7 +285,7 @@ public final class RollPolicy {
             lastVersion = table.version();
             serial = 0;
         }
-        Ledger next = Ledger.on(Ledger.id(lastVersion, writer.node(), serial++), ensemble);
+        Ledger next = Ledger.on(Ledger.id(lastVersion, writer.node(), tier, serial++), ensemble);
         return Optional.of(new Roll(standby.applyTo(next.onDisksOf(table), table), reason));
     }
 }

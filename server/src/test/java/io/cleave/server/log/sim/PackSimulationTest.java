@@ -1,0 +1,164 @@
+package io.cleave.server.log.sim;
+
+import static io.cleave.core.sim.World.MS;
+import static io.cleave.core.sim.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Throwables;
+import io.cleave.core.bytes.MalformedException;
+import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.log.Expired;
+import io.cleave.core.log.LostEntryException;
+import io.cleave.core.sim.Cluster;
+import io.cleave.core.sim.Host;
+import io.cleave.core.sim.KeptTraffic;
+import io.cleave.core.sim.NodeHost;
+import io.cleave.core.sim.Operator;
+import io.cleave.core.sim.Seeds;
+import io.cleave.core.sim.World;
+import io.cleave.core.table.PackTiers;
+import io.cleave.core.table.Retention;
+import io.cleave.server.log.chain.Chain;
+import io.cleave.server.log.chain.Ledger;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/**
+ * Kept topics on the shipped log, with packs, among the faults of {@link LogSimulation}. Every look at a topic checks its records
+ * against what the chains still have.
+ */
+@ExtendWith(QuietSimulation.class)
+class PackSimulationTest {
+    @Test
+    void packedRecordsSurviveAndLeaveTheDisksOnceNobodyNeedsThem() throws IOException {
+        AtomicInteger withDrops = new AtomicInteger();
+        Seeds.runAll(
+                60,
+                "mvn -Dquick -pl server -am test -Dtest=PackSimulationTest",
+                (seed, trace) -> withDrops.addAndGet(new Story(new World(seed, trace)).play() ? 1 : 0));
+        if (!Seeds.isReplay()) {
+            assertThat(withDrops)
+                    .as("runs in which packs were written and dropped")
+                    .hasValueGreaterThan(30);
+        }
+    }
+
+    private static final class Story {
+        private final World world;
+        private final LogSimulation simulation;
+        private final RealLogs logs;
+        private final Cluster cluster;
+        private final KeptTraffic topics;
+        private boolean isReading = true;
+
+        Story(World world) {
+            this.world = world;
+            simulation =
+                    new LogSimulation(world, KeptTraffic.withPacks(Setup.drawShape(world), world), Story::drawSetup);
+            logs = simulation.logs;
+            cluster = logs.cluster;
+            await("the ring is dealt out", cluster::isAtRest);
+            topics = new KeptTraffic(cluster, logs.setup.retention().ageMs(), logs.audit::starts);
+        }
+
+        private static Setup drawSetup(World world) {
+            return new Setup(
+                    Retention.of(Duration.ofMillis(world.between(2000, 6000))),
+                    Duration.ofMillis(world.between(300, 10_000)),
+                    1 << 30,
+                    world.chance(0.4));
+        }
+
+        boolean play() {
+            Operator operator = new Operator(cluster, topics.names(), world.between(2 * SECOND, 20 * SECOND));
+            keepReading();
+            world.runFor(world.between(SECOND, 4 * logs.setup.retention().ageMs() * MS));
+            operator.stop();
+            do {
+                simulation.strikeAndRecover();
+                if (world.chance(0.1)) {
+                    limitTheSize();
+                }
+            } while (world.chance(0.4));
+            topics.stopChanging();
+            isReading = false;
+            requireReads();
+            topics.deleteAll();
+            await("every topic is empty", topics::areEmpty);
+            await("the retention is short again", this::hasShortRetention);
+            await("no pack is left, but for open ledgers", this::areEndedPacksGone);
+            cluster.nodes.forEach(Host::crash);
+            cluster.nodes.forEach(Host::start);
+            await("no chain and no disk has any pack", this::areAllPacksGone);
+            return logs.packsDropped > 0;
+        }
+
+        /** Reads may fail during faults. What one gives is checked against its checksum and its extent. */
+        private void keepReading() {
+            world.after(world.between(100 * MS, 2 * SECOND), () -> {
+                NodeHost node = world.any(cluster.nodes);
+                if (node.isRunning()) {
+                    var unused = topics.readAnyArchive(logs.readerOf(node))
+                            .whenComplete((read, failure) -> world.require(
+                                    failure == null
+                                            || !(Throwables.getRootCause(failure) instanceof MalformedException
+                                                    || LostEntryException.caused(failure)),
+                                    () -> "an archive can't be read: " + failure));
+                }
+                if (isReading) {
+                    keepReading();
+                }
+            });
+        }
+
+        private void requireReads() {
+            long now = world.now();
+            await("every topic is read", () -> topics.wereAllReadSince(now));
+            CompletableFuture<?> read = topics.readAnyArchive(logs.readerOf(world.any(cluster.nodes)));
+            await("an archive is read", read::isDone);
+            var unused = read.whenComplete((all, failure) ->
+                    world.require(failure == null || Expired.caused(failure), () -> "unreadable: " + failure));
+        }
+
+        private void limitTheSize() {
+            var limit = new OperatorRequest.SetRetention(null, 64L << 20, true, "operator");
+            cluster.leader().request(limit, answer -> {});
+        }
+
+        private boolean hasShortRetention() {
+            long ageMs = logs.setup.retention().ageMs();
+            boolean isShort = cluster.store.table().retention().ageMs() == ageMs;
+            if (!isShort) {
+                cluster.leader().request(new OperatorRequest.SetRetention(ageMs, null, true, "operator"), answer -> {});
+            }
+            return isShort;
+        }
+
+        private boolean areEndedPacksGone() {
+            return logs.audit.allLedgers().stream().noneMatch(ledger -> isPack(ledger.id()) && !ledger.isOpen());
+        }
+
+        private boolean areAllPacksGone() {
+            return logs.audit.logIds().stream()
+                            .filter(PackTiers::isPack)
+                            .map(logs.audit::chainOf)
+                            .allMatch(chain -> chain.equals(Chain.REMOVED) || chain.equals(Chain.UNWRITTEN))
+                    && logs.machines().stream()
+                            .flatMap(machine -> machine.disk.files().stream())
+                            .allMatch(file -> file.id.tier() == PackTiers.NONE || file.frames.isEmpty());
+        }
+
+        private static boolean isPack(long ledgerId) {
+            return Ledger.tier(ledgerId) != PackTiers.NONE;
+        }
+
+        private void await(String what, BooleanSupplier condition) {
+            LogSimulation.await(cluster, what, condition);
+        }
+    }
+}
