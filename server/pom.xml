@@ -43,6 +43,12 @@
       <artifactId>zstd-jni</artifactId>
       <version>1.5.7-17</version>
     </dependency>
+    <!-- Signs requests to an S3-compatible store, in 88 KB. It asks no address but the one that it is given. -->
+    <dependency>
+      <groupId>com.github.davidmoten</groupId>
+      <artifactId>aws-lightweight-client-java</artifactId>
+      <version>0.1.24</version>
+    </dependency>
     <!-- Only for its file system that wraps another, under which the tests put a faulty disk. -->
     <dependency>
       <groupId>org.apache.lucene</groupId>

@@ -14,6 +14,8 @@ One failed read fails that whole rewrite. In both seeds it failed again and agai
 **Fix.** When securing fails, the topic keeps the ages that were found, or begins to count from nothing if none were, and its owner trims by them. Each later try adds what it finds (`RecordAges.learn`).
 A step of `AgesInLogs` that fails is tried once more, so that one failed read doesn't cost the other steps.
 
-**Test.** `RetentionChangeTest.aTopicThatCannotBeSecuredStillLosesItsOldRecords`. With the new hand-over, `ErasureSimulationTest#faults*` failed in 3 of 200 seeds before, and in none of 500 after.
+**A wrong step.** The first version dropped the youngest marks when many tries had added too many. That left a gap of 15 s, and 3 of 500 seeds still failed. Marks are now thinned evenly.
+
+**Test.** `RetentionChangeTest.aTopicThatCannotBeSecuredStillLosesItsOldRecords`. With the new hand-over, `ErasureSimulationTest#faults*` failed in 3 of 200 seeds before, and in none of 600 after.
 
 **Cost.** The topic is written once for each failed try that has found its ages.

@@ -51,6 +51,13 @@ public final class Needs {
         return Programs.find(name).orElseThrow(() -> new AssertionError(reason));
     }
 
+    /** As {@link #program}, for one that Debian lacks. */
+    public static String condaProgram(String name, String condaPackage) {
+        String reason = "needs %s on the PATH; conda-forge has it in the package %s".formatted(name, condaPackage);
+        need(Programs.find(name).isPresent(), reason);
+        return Programs.find(name).orElseThrow(() -> new AssertionError(reason));
+    }
+
     /** Returns the path of the system's Python, for which Debian's packages are installed. */
     public static String pythonWith(String module, String debianPackage) {
         String python = "/usr/bin/python3";

@@ -74,6 +74,6 @@ public record ArchiveReader<B>(LogReader logs, ArchiveRecords records, ArchiveRe
         RecordPosition position = extent.position();
         return extent.isGap()
                 ? CompletableFuture.failedFuture(new LostEntryException(position.logId(), position.entry()))
-                : logs.readRecord(position.logId(), position.entry(), position.at());
+                : logs.readArchived(position, extent.expectedRecordBytes());
     }
 }

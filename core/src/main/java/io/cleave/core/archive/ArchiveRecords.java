@@ -104,6 +104,13 @@ public record ArchiveRecords(long hash, long life) {
         return parts;
     }
 
+    /** Whether a record of any archive, with its kind's code, is as it was written. */
+    public static boolean isSound(byte[] record) {
+        int end = record.length - Integer.BYTES;
+        return end > HEADER_BYTES
+                && ByteBuffer.wrap(record).getInt(end) == checksumOf(ByteBuffer.wrap(record, 1, end - 1));
+    }
+
     /** @param record its kind's code, and then its body */
     private ByteReader open(byte[] record, RecordKind kind) {
         ByteReader in = new ByteReader(record);

@@ -24,6 +24,9 @@ public record Extent(int level, RecordPosition position, long firstEntry, long e
 
     static final long NO_LOG = -1;
 
+    private static final int BLOCK_OVERHEAD_BYTES = 64;
+    private static final int USUAL_LIST_BYTES = 1024;
+
     /** For the record at that position, which lists the parts. */
     public static Extent over(List<Extent> parts, int level, RecordPosition position) {
         return new Extent(
@@ -64,6 +67,11 @@ public record Extent(int level, RecordPosition position, long firstEntry, long e
                 .varint(end)
                 .signedVarint(maxTimestamp)
                 .varint(bytes);
+    }
+
+    /** Seldom too little for a block, whose batches each have a few bytes before them. For a list it is only a guess. */
+    int expectedRecordBytes() {
+        return level == BLOCK ? (int) (bytes + bytes / 8 + BLOCK_OVERHEAD_BYTES) : USUAL_LIST_BYTES;
     }
 
     public boolean isSegment() {

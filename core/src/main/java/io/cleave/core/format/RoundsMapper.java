@@ -77,7 +77,8 @@ final class RoundsMapper {
                                 .map(need -> frontOf(need.getKey(), need.getValue()))
                                 .toList())
                 .addAllEndedPacks(toProto(swept.wish().endedPacks()))
-                .setUploadsPacks(swept.wish().uploadsPacks())
+                .setUploadsPacks(swept.wish().uploads().areOn())
+                .setUploadTrouble(swept.wish().uploads().trouble())
                 .addAllForAge(toProto(swept.wish().forAge()))
                 .addAllForSize(toProto(swept.wish().forSize()))
                 .addAllRemovedLogs(swept.wish().removedLogs())
@@ -110,7 +111,7 @@ final class RoundsMapper {
                         cutOf(proto.getForSizeList()),
                         List.copyOf(proto.getRemovedLogsList()),
                         cutOf(proto.getEndedPacksList()),
-                        proto.getUploadsPacks()));
+                        new ExpiryWish.Uploads(proto.getUploadsPacks(), proto.getUploadTrouble())));
     }
 
     static ControlProto.RetentionPledge toProto(Control.RetentionPledge pledge) {

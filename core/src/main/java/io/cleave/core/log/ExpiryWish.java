@@ -8,13 +8,23 @@ import java.util.List;
  *
  * @param removedLogs those of the table's cut that the store has forgotten
  * @param endedPacks the ended ledgers of packs' logs, which may be asked for early if nobody needs them
- * @param uploadsPacks whether it moves such ledgers to an object store
  */
-public record ExpiryWish(
-        LogCut forAge, LogCut forSize, List<Long> removedLogs, LogCut endedPacks, boolean uploadsPacks) {
+public record ExpiryWish(LogCut forAge, LogCut forSize, List<Long> removedLogs, LogCut endedPacks, Uploads uploads) {
+    /**
+     * @param areOn whether it moves packs to an object store
+     * @param trouble with that store, in words for an operator, or nothing
+     */
+    public record Uploads(boolean areOn, String trouble) {
+        public static final Uploads NONE = new Uploads(false, "");
+    }
+
     public static final ExpiryWish NONE = new ExpiryWish(LogCut.NONE, LogCut.NONE, List.of());
 
     public ExpiryWish(LogCut forAge, LogCut forSize, List<Long> removedLogs) {
-        this(forAge, forSize, removedLogs, LogCut.NONE, false);
+        this(forAge, forSize, removedLogs, LogCut.NONE, Uploads.NONE);
+    }
+
+    public ExpiryWish with(Uploads state) {
+        return new ExpiryWish(forAge, forSize, removedLogs, endedPacks, state);
     }
 }

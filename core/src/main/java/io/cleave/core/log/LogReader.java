@@ -19,6 +19,11 @@ public interface LogReader {
     /** The bytes that follow, and are counted by, the big-endian 32-bit length at {@code position} in an entry. */
     CompletableFuture<byte[]> readRecord(long logId, long entry, int position);
 
+    /** As {@link #readRecord}, for part of an archive. An object store can then be asked for about the right number of bytes. */
+    default CompletableFuture<byte[]> readArchived(RecordPosition position, int expectedBytes) {
+        return readRecord(position.logId(), position.entry(), position.at());
+    }
+
     /** As {@link #readRecord}, for a node of a topic's index, which is likely to be asked for again. */
     default CompletableFuture<byte[]> readIndexNode(RecordPosition position) {
         return readRecord(position.logId(), position.entry(), position.at());

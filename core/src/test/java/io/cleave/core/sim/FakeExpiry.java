@@ -168,7 +168,7 @@ final class FakeExpiry {
                 removed.add(logId);
             }
         });
-        wish = new ExpiryWish(LogCut.below(wanted), LogCut.NONE, removed, LogCut.below(ended), false);
+        wish = new ExpiryWish(LogCut.below(wanted), LogCut.NONE, removed, LogCut.below(ended), ExpiryWish.Uploads.NONE);
         world.after(world.between(10 * World.MS, LONGEST_PAUSE), () -> pass(cluster));
     }
 

@@ -11,6 +11,7 @@ import io.cleave.core.table.Table;
 import io.cleave.server.config.Config;
 import io.cleave.server.log.builtin.BookieLogs;
 import io.cleave.server.log.builtin.bookie.BookieHost;
+import io.cleave.server.log.builtin.objects.Bucket;
 import io.cleave.server.log.builtin.wire.AddLinks;
 import io.cleave.server.log.builtin.wire.Bookies;
 import io.cleave.server.log.builtin.wire.Envelope;
@@ -225,7 +226,8 @@ public final class LogCluster implements AutoCloseable {
                 scheduler,
                 store,
                 new AddLinks(newAppender(), Optional.empty(), members::table, budget, budget.newAllocator()),
-                Bookies.forReading(Optional.empty(), members::table, budget, budget.newAllocator())));
+                Bookies.forReading(Optional.empty(), members::table, budget, budget.newAllocator()),
+                Bucket.NONE));
     }
 
     /** Its writer hears late, once, that the store has taken such a chain. */

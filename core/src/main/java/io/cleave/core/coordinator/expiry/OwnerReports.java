@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -83,7 +84,16 @@ final class OwnerReports {
     }
 
     boolean anyUploadsPacks() {
-        return all().stream().anyMatch(report -> report.wish().uploadsPacks());
+        return all().stream().anyMatch(report -> report.wish().uploads().areOn());
+    }
+
+    /** In words for an operator. Every node may be saying the same. */
+    Optional<String> uploadTrouble() {
+        return all().stream()
+                .filter(report -> !report.wish().uploads().trouble().isEmpty())
+                .findFirst()
+                .map(report -> "on node " + report.from().node() + ", "
+                        + report.wish().uploads().trouble());
     }
 
     long keptBytes() {

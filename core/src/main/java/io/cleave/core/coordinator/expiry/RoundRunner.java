@@ -117,6 +117,7 @@ public final class RoundRunner {
                                     + " of what it allows; raise it, add nodes, or delete some of those")
                             .formatted(Units.bytes(reports.keptBytes())));
         }
+        reports.uploadTrouble().ifPresent(holdUps::add);
         return new Overview.Expiry(reports.keptBytes(), waitedMs, holdUps);
     }
 

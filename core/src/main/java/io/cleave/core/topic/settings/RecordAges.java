@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * How old a topic's records are at least, for a topic with a retention of its own.
@@ -81,8 +82,14 @@ public final class RecordAges {
                 marks.add(0, mark);
             }
         }
-        while (marks.size() > MAX_MARKS) {
-            marks.remove(marks.size() - 2);
+        while (marks.size() >= MAX_MARKS) {
+            // Without a mark, the records after the one before it are taken to be as young as those of the next.
+            marks.remove(IntStream.range(1, marks.size() - 1)
+                    .boxed()
+                    .min(Comparator.comparingLong(
+                            i -> marks.get(i - 1).ageMs() - marks.get(i + 1).ageMs()))
+                    .orElseThrow()
+                    .intValue());
         }
     }
 

@@ -27,6 +27,7 @@ import io.cleave.server.log.LedgerExtent;
 import io.cleave.server.log.builtin.bookie.BookieHost;
 import io.cleave.server.log.builtin.bookie.LocalBookie;
 import io.cleave.server.log.builtin.close.LogCloser;
+import io.cleave.server.log.builtin.objects.Bucket;
 import io.cleave.server.log.builtin.pace.Deadline;
 import io.cleave.server.log.builtin.pace.Pacer;
 import io.cleave.server.log.builtin.read.DurableProbe;
@@ -41,6 +42,7 @@ import io.cleave.server.log.builtin.repair.Scrubber;
 import io.cleave.server.log.builtin.space.DiskMonitor;
 import io.cleave.server.log.builtin.space.DiskShedder;
 import io.cleave.server.log.builtin.space.DiskSweeper;
+import io.cleave.server.log.builtin.upload.UploadWorker;
 import io.cleave.server.log.builtin.wire.AddLinks;
 import io.cleave.server.log.builtin.wire.AddSender;
 import io.cleave.server.log.builtin.wire.Bookies;
@@ -88,6 +90,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     private final ChainStore chains;
     private final AddSender writing;
     private final Bookies reading;
+    private final ObjectStorage objects;
     private final EntryReader reader;
     private final LogReads reads;
     private final LogCloser closer;
@@ -120,7 +123,8 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
                 Scheduler.SYSTEM,
                 new ChainStore(store),
                 new AddLinks(appender, config.keys(), tables, LogResources.of(config), allocator),
-                Bookies.forReading(config.keys(), tables, LogResources.of(config), allocator));
+                Bookies.forReading(config.keys(), tables, LogResources.of(config), allocator),
+                ObjectStorage.configuredBucket());
     }
 
     /** Takes everything that reaches the outside world, so that the simulator can stand in for it. */
@@ -130,7 +134,8 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
             Scheduler scheduler,
             ChainStore chains,
             AddSender writing,
-            Bookies reading) {
+            Bookies reading,
+            Bucket bucket) {
         this.config = config;
         this.tables = tables;
         this.scheduler = scheduler;
@@ -140,9 +145,10 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
         budget = LogResources.of(config);
         starts = new LogStarts(chains, scheduler);
         reclaimed = new ReclaimedFronts(chains, tables, this);
-        reader = new EntryReader(chains, reading, budget.readsInFlight());
+        objects = new ObjectStorage(bucket, chains, tables, scheduler);
+        reader = new EntryReader(chains, reading, objects.reader, budget.readsInFlight());
         writers = new OwnWriters(config, tables, this::diskUsage, chains, writing, scheduler);
-        reads = new LogReads(chains, reader, writers::own, budget);
+        reads = new LogReads(chains, reader, objects.reader, writers::own, budget);
         closer = new LogCloser(chains, tables, reading);
         everyChain = new WatchedChains(chains);
         census = new CopyCensus(everyChain, tables, scheduler::compute);
@@ -200,6 +206,11 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     @Override
     public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
         return reads.record(new RecordPosition(logId, entry, position));
+    }
+
+    @Override
+    public CompletableFuture<byte[]> readArchived(RecordPosition position, int expectedBytes) {
+        return reads.archived(position, expectedBytes);
     }
 
     @Override
@@ -329,7 +340,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     @Override
     public ExpiryWish expiryWish() {
         RetentionWorker worker = retentionWorker;
-        return worker == null ? ExpiryWish.NONE : worker.wish();
+        return (worker == null ? ExpiryWish.NONE : worker.wish()).with(objects.state());
     }
 
     public ExpiryTrouble expiryTrouble() {
@@ -346,6 +357,13 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
                 new Repairer(config.number(Setting.NODE_ID), tables, chains, filler, absences, deadline, scheduler);
         started.closePacksWith(closer::close).start();
         repairer = started;
+    }
+
+    /** Starts this node's share of moving packs to the object store, if it has been given one, until {@link #close()}. */
+    public void startUploads(LocalBookie host, UploadWorker.Choice choice) {
+        int node = config.number(Setting.NODE_ID);
+        objects.startIfAny(() -> new UploadWorker(
+                node, tables, chains, objects.bucket, choice, reader, host.bookie(), newPacer(), scheduler));
     }
 
     /** From now on {@link #shed} has an effect. */
@@ -367,11 +385,11 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     }
 
     private CopyFiller pacedFiller() {
-        return new CopyFiller(
-                reading,
-                reader,
-                new Pacer(repairBytesPerSecond(), writers.latencies.durable(), scheduler.nanos()),
-                scheduler);
+        return new CopyFiller(reading, reader, newPacer(), scheduler);
+    }
+
+    private Pacer newPacer() {
+        return new Pacer(repairBytesPerSecond(), writers.latencies.durable(), scheduler.nanos());
     }
 
     private long repairBacklog() {
@@ -438,22 +456,14 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
 
     @Override
     public void close() {
-        ChainFollower following = follower;
-        if (following != null) {
-            following.stop();
-        }
+        Optional.ofNullable(follower).ifPresent(ChainFollower::stop);
+        objects.close();
         Optional.ofNullable(diskMonitor).ifPresent(DiskMonitor::close);
         Optional.ofNullable(retentionWorker).ifPresent(RetentionWorker::close);
         Optional.ofNullable(shedder).ifPresent(DiskShedder::close);
         damageReporter.stop();
-        Scrubber scrubbing = scrubber;
-        if (scrubbing != null) {
-            scrubbing.close();
-        }
-        Repairer running = repairer;
-        if (running != null) {
-            running.close();
-        }
+        Optional.ofNullable(scrubber).ifPresent(Scrubber::close);
+        Optional.ofNullable(repairer).ifPresent(Repairer::close);
         writers.forEach(LogWriter::abandon);
         reads.close();
         writing.close();

@@ -14,6 +14,7 @@ import io.cleave.server.log.LogEngine;
 import io.cleave.server.log.NodeLogs;
 import io.cleave.server.log.builtin.bookie.BookieHost;
 import io.cleave.server.log.builtin.disk.Entries;
+import io.cleave.server.log.builtin.upload.UploadWorker;
 import io.cleave.server.log.builtin.wire.ReservedMemory;
 import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.ChainStore;
@@ -140,6 +141,7 @@ public final class BuiltinEngine implements LogEngine {
             logs.startRepair();
             logs.startShedding(bookie, new LossFolder(config.dataDir()));
             logs.startScrub(bookie);
+            logs.startUploads(bookie, UploadWorker.Choice.LONG_STAYS);
             logs.startRetention(bookie, new LossFolder(config.dataDir()));
         }
 

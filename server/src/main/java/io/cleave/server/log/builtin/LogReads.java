@@ -6,9 +6,11 @@ import io.cleave.core.log.RecordPosition;
 import io.cleave.core.log.RecordRequest;
 import io.cleave.core.log.RecordSink;
 import io.cleave.core.log.SingleReads;
+import io.cleave.core.table.PackTiers;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.bookie.LocalRecords;
 import io.cleave.server.log.builtin.bookie.RecordServer;
+import io.cleave.server.log.builtin.objects.ObjectReader;
 import io.cleave.server.log.builtin.read.BulkReader;
 import io.cleave.server.log.builtin.read.EntryReader;
 import io.cleave.server.log.builtin.read.RecordLinks;
@@ -17,6 +19,7 @@ import io.cleave.server.log.builtin.wire.LogResources;
 import io.cleave.server.log.builtin.write.LogWriter;
 import io.cleave.server.log.builtin.write.Tail;
 import io.cleave.server.log.chain.ChainStore;
+import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.time.Loop;
 import io.cleave.server.net.Sockets;
 import io.cleave.server.peer.Peers;
@@ -36,15 +39,22 @@ final class LogReads implements AutoCloseable {
 
     private final ChainStore chains;
     private final EntryReader singly;
+    private final ObjectReader objects;
     private final Supplier<@Nullable LogWriter> writers;
     private final LogResources budget;
     private final Cache<RecordPosition, byte[]> indexNodes;
     private volatile @Nullable BulkReader bulk;
     private volatile @Nullable EventLoopGroup linkThreads;
 
-    LogReads(ChainStore chains, EntryReader singly, Supplier<@Nullable LogWriter> writers, LogResources budget) {
+    LogReads(
+            ChainStore chains,
+            EntryReader singly,
+            ObjectReader objects,
+            Supplier<@Nullable LogWriter> writers,
+            LogResources budget) {
         this.chains = chains;
         this.singly = singly;
+        this.objects = objects;
         this.writers = writers;
         this.budget = budget;
         indexNodes = CacheBuilder.newBuilder()
@@ -89,6 +99,15 @@ final class LogReads implements AutoCloseable {
         }
         BulkReader reader = bulk;
         return reader == null ? singly.read(position) : reader.read(position);
+    }
+
+    CompletableFuture<byte[]> archived(RecordPosition position, int expectedBytes) {
+        Optional<Ledger> uploaded = PackTiers.isPack(position.logId()) && EntryIds.isPosition(position.at())
+                ? chains.borrowed().newest(position.logId()).uploaded(position.entry())
+                : Optional.empty();
+        return uploaded.map(ledger -> objects.read(
+                        position.logId(), ledger, EntryIds.record(position.entry(), position.at()), expectedBytes))
+                .orElseGet(() -> record(position));
     }
 
     CompletableFuture<byte[]> indexNode(RecordPosition position) {

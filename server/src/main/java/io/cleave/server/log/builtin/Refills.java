@@ -13,6 +13,9 @@ final class Refills {
 
     /** Whether repair has yet to move a copy off a drained node or a shared machine, or to add or complete one. */
     static boolean isAwaitedBy(Ledger ledger, Table table) {
+        if (ledger.isUploaded()) {
+            return false;
+        }
         long lacking = ledger.copies().stream()
                 .filter(copy -> copy.isReplaced(table) || copy.isDamagedWhileOpen() || copy.whole() < ledger.end())
                 .count();

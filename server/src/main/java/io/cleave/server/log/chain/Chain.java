@@ -185,6 +185,11 @@ public record Chain(
         return found;
     }
 
+    /** The ledger that holds the entry, if that is in the object store. */
+    public Optional<Ledger> uploaded(long entry) {
+        return holding(entry).stream().filter(Ledger::isUploaded).findFirst();
+    }
+
     public Optional<Holes.Run> holeAt(long entry) {
         return holding(entry).stream()
                 .flatMap(ledger -> ledger.holes().at(entry).stream())

@@ -57,8 +57,15 @@ final class ChainFormats {
     }
 
     private static ChainProto.Ledger toProto(Ledger ledger) {
-        return ChainProto.Ledger.newBuilder()
-                .setId(ledger.id())
+        ChainProto.Ledger.Builder proto = ChainProto.Ledger.newBuilder();
+        Upload upload = ledger.upload();
+        if (upload != null) {
+            proto.getUploadBuilder()
+                    .setClusterId(upload.clusterId())
+                    .setFirst(upload.first())
+                    .setTableVersion(upload.tableVersion());
+        }
+        return proto.setId(ledger.id())
                 .setFirst(ledger.first())
                 .setEnd(ledger.end())
                 .addAllCopies(map(ledger.copies(), ChainFormats::toProto))
@@ -82,7 +89,12 @@ final class ChainFormats {
                 proto.getExternalId(),
                 new StoreMoment(proto.getBeganAtTableVersion(), proto.getJoinOrder()),
                 new StoreMoment(proto.getEndedAtTableVersion(), proto.getEndedAtWriteOrder()),
-                new Holes(map(proto.getHolesList(), ChainFormats::fromProto)));
+                new Holes(map(proto.getHolesList(), ChainFormats::fromProto)),
+                proto.hasUpload() ? fromProto(proto.getUpload()) : null);
+    }
+
+    private static Upload fromProto(ChainProto.Upload proto) {
+        return new Upload(proto.getClusterId(), proto.getFirst(), proto.getTableVersion());
     }
 
     private static ChainProto.Hole toProto(Holes.Run run) {

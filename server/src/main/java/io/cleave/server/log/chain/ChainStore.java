@@ -128,7 +128,7 @@ public final class ChainStore {
     }
 
     /** Has every write that landed before this call. */
-    CompletableFuture<Chain> readAfresh(long logId) {
+    public CompletableFuture<Chain> readAfresh(long logId) {
         Znodes session = store.inOneSession();
         return touchClock(session).thenCompose(millis -> fetch(session, logId)).thenApply(Stored::chain);
     }

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.function.IntToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The entries of a log from {@code first} up to {@code end}, and the bookies that hold them. A bookie knows an entry by
@@ -35,7 +36,8 @@ public record Ledger(
         long externalId,
         StoreMoment beganAt,
         StoreMoment endedAt,
-        Holes holes) {
+        Holes holes,
+        @Nullable Upload upload) {
     public static final long UNKNOWN = -1;
     public static final int COPIES = 3;
     public static final int SERIALS = 1 << 15;
@@ -55,7 +57,7 @@ public record Ledger(
     }
 
     public Ledger(long id, long first, long end, List<Copy> copies, long ageMs, long externalId) {
-        this(id, first, end, copies, ageMs, externalId, StoreMoment.UNKNOWN, StoreMoment.UNKNOWN, Holes.NONE);
+        this(id, first, end, copies, ageMs, externalId, StoreMoment.UNKNOWN, StoreMoment.UNKNOWN, Holes.NONE, null);
     }
 
     /**
@@ -109,7 +111,7 @@ public record Ledger(
 
     /** This open ledger, on other nodes than the chain has it on. */
     public Ledger foundOn(List<Integer> ensemble) {
-        return new Ledger(id, first, end, on(id, ensemble).copies, ageMs, externalId, beganAt, endedAt, holes);
+        return new Ledger(id, first, end, on(id, ensemble).copies, ageMs, externalId, beganAt, endedAt, holes, upload);
     }
 
     /** Binds a new ledger to the disks that its nodes have now. */
@@ -142,7 +144,16 @@ public record Ledger(
 
     private Ledger withEachCopy(UnaryOperator<Copy> change) {
         return new Ledger(
-                id, first, end, copies.stream().map(change).toList(), ageMs, externalId, beganAt, endedAt, holes);
+                id,
+                first,
+                end,
+                copies.stream().map(change).toList(),
+                ageMs,
+                externalId,
+                beganAt,
+                endedAt,
+                holes,
+                upload);
     }
 
     /** Two, except in a cluster of one node. */
@@ -171,7 +182,7 @@ public record Ledger(
     }
 
     public Ledger startingAt(long entry) {
-        return new Ledger(id, entry, end, copies, ageMs, externalId, beganAt, endedAt, holes);
+        return new Ledger(id, entry, end, copies, ageMs, externalId, beganAt, endedAt, holes, upload);
     }
 
     /** Takes, for each place in the ensemble, the entry below which that bookie is known to have everything. */
@@ -181,19 +192,31 @@ public record Ledger(
             long whole = Math.max(first, Math.min(entry, wholeAt.applyAsLong(known.size())));
             known.add(new Copy(copy.node(), whole, copy.asOf(), 0, copy.disk()));
         }
-        return new Ledger(id, first, entry, List.copyOf(known), 0, externalId, beganAt, endedAt, holes);
+        return new Ledger(id, first, entry, List.copyOf(known), 0, externalId, beganAt, endedAt, holes, upload);
     }
 
+    public boolean isUploaded() {
+        return upload != null;
+    }
+
+    /** For an ended ledger without holes. */
+    public Ledger movedTo(Upload object) {
+        return new Ledger(id, first, end, List.of(), ageMs, externalId, beganAt, endedAt, holes, object);
+    }
+
+    /** Repair may not know yet that it has been uploaded, and then finds its copies gone. */
     public Ledger withHole(Holes.Run gone) {
-        return new Ledger(id, first, end, copies, ageMs, externalId, beganAt, endedAt, holes.with(gone));
+        return isUploaded()
+                ? this
+                : new Ledger(id, first, end, copies, ageMs, externalId, beganAt, endedAt, holes.with(gone), upload);
     }
 
     public Ledger withEnding(StoreMoment moment) {
-        return new Ledger(id, first, end, copies, ageMs, externalId, beganAt, moment, holes);
+        return new Ledger(id, first, end, copies, ageMs, externalId, beganAt, moment, holes, upload);
     }
 
     public Ledger withBeginning(StoreMoment moment) {
-        return new Ledger(id, first, end, copies, ageMs, externalId, moment, endedAt, holes);
+        return new Ledger(id, first, end, copies, ageMs, externalId, moment, endedAt, holes, upload);
     }
 
     /** Of an ended ledger, without the entries before this one. */
@@ -201,13 +224,13 @@ public record Ledger(
         List<Copy> shorter = copies.stream()
                 .map(copy -> copy.wholeBelow(Math.max(entry, copy.whole())))
                 .toList();
-        return new Ledger(id, entry, end, shorter, ageMs, externalId, beganAt, endedAt, holes);
+        return new Ledger(id, entry, end, shorter, ageMs, externalId, beganAt, endedAt, holes, upload);
     }
 
     public Ledger agedAtLeast(long millis) {
         return isOpen() || millis <= ageMs
                 ? this
-                : new Ledger(id, first, end, copies, millis, externalId, beganAt, endedAt, holes);
+                : new Ledger(id, first, end, copies, millis, externalId, beganAt, endedAt, holes, upload);
     }
 
     /** The first, second or third choice. Neighbouring entries go to the same bookie, whose disk has read ahead. */
@@ -230,10 +253,13 @@ public record Ledger(
 
     /** Whoever describes the copy may not know yet that the size limit has taken the ledger's first entries. */
     public Ledger with(Copy copy) {
+        if (isUploaded()) {
+            return this;
+        }
         Copy fitted = isOpen() ? copy : copy.wholeBelow(Math.max(first, copy.whole()));
         List<Copy> all = Stream.concat(without(copy.node()).copies.stream(), Stream.of(fitted))
                 .toList();
-        return new Ledger(id, first, end, all, ageMs, externalId, beganAt, endedAt, holes);
+        return new Ledger(id, first, end, all, ageMs, externalId, beganAt, endedAt, holes, upload);
     }
 
     /**
@@ -286,16 +312,18 @@ public record Ledger(
 
     /** Whether so many of its disks have been replaced that an entry may have been on those alone. */
     public boolean hasLostItsDisks(Table table) {
-        return copies.stream().filter(copy -> copy.isReplaced(table)).count() >= quorum(copies.size());
+        return !isUploaded()
+                && copies.stream().filter(copy -> copy.isReplaced(table)).count() >= quorum(copies.size());
     }
 
-    /** Of an ended ledger: whether a live node still has a disk that holds all of it. */
+    /** Of an ended ledger: whether the object store, or a disk that a live node still has, holds all of it. */
     public boolean hasWholeCopyInReach(Table table) {
-        return holes.isEmpty()
-                && copies.stream().anyMatch(copy -> {
-                    Member member = table.member(copy.node());
-                    return copy.whole() == end && member != null && member.live() && !copy.isReplaced(table);
-                });
+        return isUploaded()
+                || (holes.isEmpty()
+                        && copies.stream().anyMatch(copy -> {
+                            Member member = table.member(copy.node());
+                            return copy.whole() == end && member != null && member.live() && !copy.isReplaced(table);
+                        }));
     }
 
     /** Whether repair may need its replaced disks, since it has ended and no other is known to hold all of it. */
@@ -358,6 +386,7 @@ public record Ledger(
                 externalId,
                 beganAt,
                 endedAt,
-                holes);
+                holes,
+                upload);
     }
 }

@@ -135,7 +135,7 @@ public final class Expirer {
 
     /** What the last pass found nearly old enough. */
     ExpiryWish wish(LogCut forSize) {
-        return new ExpiryWish(wanted, forSize, removedLogs, endedPacks, false);
+        return new ExpiryWish(wanted, forSize, removedLogs, endedPacks, ExpiryWish.Uploads.NONE);
     }
 
     /** Asks ahead of time, so that a ledger has usually been released when it is old enough. Gives 0 if none is near that. */

@@ -3,6 +3,7 @@ package io.cleave.server.log.sim;
 import io.cleave.core.log.DiskUsage;
 import io.cleave.core.log.ExpiryWish;
 import io.cleave.core.log.Logs;
+import io.cleave.core.log.RecordPosition;
 import io.cleave.core.sim.Host;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Table;
@@ -109,6 +110,11 @@ record AuditedLogs(Logs real, LogAudit audit, Runnable onAppend, Host host) impl
     @Override
     public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
         return real.readRecord(logId, entry, position);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> readArchived(RecordPosition position, int expectedBytes) {
+        return real.readArchived(position, expectedBytes);
     }
 
     @Override

@@ -133,6 +133,6 @@ final class DiskOperator {
                 return true;
             }
         }
-        return false;
+        return ledger.isUploaded();
     }
 }

@@ -103,7 +103,7 @@ final class HealthRule {
                     .distinct()
                     .count();
             world.require(
-                    machines >= Ledger.COPIES,
+                    machines >= Ledger.COPIES || ledger.isUploaded(),
                     () -> "called healthy: %s is whole on only %d machines".formatted(ledger, machines));
         }
     }

@@ -64,6 +64,7 @@ final class LogAudit {
     private final Map<Long, Log> logs = new TreeMap<>();
     private final Map<Long, Syncs> ledgers = new HashMap<>();
     private final SizeRule sizeRule;
+    private final UploadRule uploadRule;
     private final BitSet givenUp = new BitSet();
     private long acknowledgedEntries;
 
@@ -72,6 +73,7 @@ final class LogAudit {
 
         world = layer.cluster.world;
         sizeRule = new SizeRule(world);
+        uploadRule = new UploadRule(world, layer.bucket, this::chainOf);
         store = new ChainStore(
                 zooKeeper.instant(), Scheduler.SYSTEM); // Its answers are there before any timeout is set.
         zooKeeper.onWrite(path -> {
@@ -194,16 +196,17 @@ final class LogAudit {
         }
     }
 
-    /** Whether the chain does without this disk, and lists three others that have each synced every entry. */
+    /** Whether the chain does without this disk, and names an upload or three others that have each synced every entry. */
     private boolean hasMovedOff(FakeDisk disk, Ledger ledger) {
         Map<Long, BitSet> synced =
                 Objects.requireNonNull(ledgers.get(ledger.id())).disks();
-        return ledger.copies().size() >= Ledger.COPIES
-                && ledger.copies().stream()
-                        .allMatch(copy -> copy.disk() != disk.number
-                                && LongStream.range(ledger.first(), ledger.end())
-                                        .allMatch(entry -> synced.getOrDefault(entry, new BitSet())
-                                                .get((int) copy.disk())));
+        return ledger.isUploaded()
+                || (ledger.copies().size() >= Ledger.COPIES
+                        && ledger.copies().stream()
+                                .allMatch(copy -> copy.disk() != disk.number
+                                        && LongStream.range(ledger.first(), ledger.end())
+                                                .allMatch(entry -> synced.getOrDefault(entry, new BitSet())
+                                                        .get((int) copy.disk()))));
     }
 
     void acknowledged(long logId, long entries) {
@@ -305,6 +308,10 @@ final class LogAudit {
             if (!ledger.isOpen()) {
                 world.require(ledger.first() == next, () -> "a gap or an overlap in " + chain);
                 next = ledger.end();
+                if (ledger.isUploaded()
+                        && before.ledger(ledger.id()).filter(Ledger::isUploaded).isEmpty()) {
+                    uploadRule.recorded(logId, ledger, log.entries);
+                }
                 if (!before.ledger(ledger.id()).map(Ledger::holes).equals(Optional.of(ledger.holes()))) {
                     checkHoles(logId, ledger);
                 }

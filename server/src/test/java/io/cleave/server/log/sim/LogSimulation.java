@@ -117,6 +117,7 @@ final class LogSimulation {
             operator.stop();
             cluster.traffic.stop();
             nemesis.stop();
+            logs.bucket.setTrouble(0);
             cluster.heal();
             cluster.audit.expectCalmFrom(Long.MAX_VALUE);
         });

@@ -22,31 +22,33 @@ import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.Ledger;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
- * Kept topics on the shipped log, with packs, among the faults of {@link LogSimulation}. Every look at a topic checks its records
+ * Kept topics on the shipped log, with packs and often a {@link FakeBucket}, among the faults of {@link LogSimulation}. Every look at a topic checks its records
  * against what the chains still have.
  */
 @ExtendWith(QuietSimulation.class)
 class PackSimulationTest {
     @Test
     void packedRecordsSurviveAndLeaveTheDisksOnceNobodyNeedsThem() throws IOException {
-        AtomicInteger withDrops = new AtomicInteger();
+        Queue<Reach> runs = new ConcurrentLinkedQueue<>();
         Seeds.runAll(
                 60,
                 "mvn -Dquick -pl server -am test -Dtest=PackSimulationTest",
-                (seed, trace) -> withDrops.addAndGet(new Story(new World(seed, trace)).play() ? 1 : 0));
+                (seed, trace) -> runs.add(new Story(new World(seed, trace)).play()));
         if (!Seeds.isReplay()) {
-            assertThat(withDrops)
-                    .as("runs in which packs were written and dropped")
-                    .hasValueGreaterThan(30);
+            assertThat(runs).filteredOn(Reach::droppedPacks).hasSizeGreaterThan(runs.size() / 2);
+            assertThat(runs).filteredOn(Reach::readObjects).hasSizeGreaterThan(runs.size() / 8);
         }
     }
+
+    private record Reach(boolean droppedPacks, boolean readObjects) {}
 
     private static final class Story {
         private final World world;
@@ -71,15 +73,19 @@ class PackSimulationTest {
                     Retention.of(Duration.ofMillis(world.between(2000, 6000))),
                     Duration.ofMillis(world.between(300, 10_000)),
                     1 << 30,
-                    world.chance(0.4));
+                    world.chance(0.4),
+                    FakeDisk.BLOCK_BYTES,
+                    world.chance(0.6));
         }
 
-        boolean play() {
+        Reach play() {
             Operator operator = new Operator(cluster, topics.names(), world.between(2 * SECOND, 20 * SECOND));
             keepReading();
+            troubleTheBucket();
             world.runFor(world.between(SECOND, 4 * logs.setup.retention().ageMs() * MS));
             operator.stop();
             do {
+                troubleTheBucket();
                 simulation.strikeAndRecover();
                 if (world.chance(0.1)) {
                     limitTheSize();
@@ -95,7 +101,8 @@ class PackSimulationTest {
             cluster.nodes.forEach(Host::crash);
             cluster.nodes.forEach(Host::start);
             await("no chain and no disk has any pack", this::areAllPacksGone);
-            return logs.packsDropped > 0;
+            await("the bucket is empty", () -> logs.bucket.keys().isEmpty());
+            return new Reach(logs.packsDropped > 0, logs.bucket.hasServedRecords());
         }
 
         /** Reads may fail during faults. What one gives is checked against its checksum and its extent. */
@@ -123,6 +130,13 @@ class PackSimulationTest {
             await("an archive is read", read::isDone);
             var unused = read.whenComplete((all, failure) ->
                     world.require(failure == null || Expired.caused(failure), () -> "unreadable: " + failure));
+        }
+
+        private void troubleTheBucket() {
+            logs.bucket.setTrouble(world.chance(0.3) ? 0 : world.random.nextDouble(0.05));
+            if (world.chance(0.2)) {
+                logs.bucket.goAway(world.between(SECOND, 30 * SECOND));
+            }
         }
 
         private void limitTheSize() {

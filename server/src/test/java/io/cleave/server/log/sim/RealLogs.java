@@ -14,8 +14,10 @@ import io.cleave.core.sim.World;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.NodeInfo;
+import io.cleave.core.table.PackTiers;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.BookieLogs;
+import io.cleave.server.log.builtin.objects.Bucket;
 import io.cleave.server.log.builtin.wire.Bookies;
 import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.ChainStore;
@@ -41,6 +43,7 @@ final class RealLogs implements LogLayer {
     final LogMoments moments;
     final LogAudit audit;
     final HealthRule health;
+    final FakeBucket bucket;
 
     private final World world;
     final Setup setup;
@@ -61,6 +64,7 @@ final class RealLogs implements LogLayer {
         world = cluster.world;
         moments = new LogMoments(world);
         health = new HealthRule(this);
+        bucket = new FakeBucket(world);
         blocked = new BlockedRounds(world);
         zooKeeper = new FakeZooKeeper(world, cluster.wire);
         cluster.store.observe((before, commit) -> {
@@ -189,6 +193,7 @@ final class RealLogs implements LogLayer {
         logs.startRepair();
         logs.startShedding(bookie, new NoLosses());
         logs.startScrub(bookie);
+        logs.startUploads(bookie, (logId, table) -> PackTiers.of(logId) % 8 != 5);
         logs.startRetention(bookie, new NoLosses());
         return logs;
     }
@@ -206,7 +211,8 @@ final class RealLogs implements LogLayer {
                 process,
                 new ChainStore(zooKeeper.sessionOf(process), process),
                 new SimulatedAdds(newBookies(process, tables, true), newBookies(process, tables, true)),
-                newBookies(process, tables, false));
+                newBookies(process, tables, false),
+                setup.uploads() ? bucket.seenBy(process) : Bucket.NONE);
     }
 
     private Bookies newBookies(SimulatedProcess process, Supplier<Table> tables, boolean forWriting) {

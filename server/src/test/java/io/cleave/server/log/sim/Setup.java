@@ -15,8 +15,15 @@ import java.util.Map;
  * @param roomBytes how much each disk takes before only its reserve is left
  * @param readdressing whether a node that starts takes any free address, as pods do, instead of its own
  * @param blockBytes the least that an entry takes of a disk
+ * @param uploads whether the cluster has an object store
  */
-record Setup(Retention retention, Duration repairDelay, long roomBytes, boolean readdressing, int blockBytes) {
+record Setup(
+        Retention retention,
+        Duration repairDelay,
+        long roomBytes,
+        boolean readdressing,
+        int blockBytes,
+        boolean uploads) {
     /** Nothing expires by age within a run. */
     static final Duration LONG_AGE = Duration.ofDays(1);
 
@@ -35,6 +42,10 @@ record Setup(Retention retention, Duration repairDelay, long roomBytes, boolean 
 
     Setup(Retention retention, Duration repairDelay, long roomBytes, boolean readdressing) {
         this(retention, repairDelay, roomBytes, readdressing, FakeDisk.BLOCK_BYTES);
+    }
+
+    Setup(Retention retention, Duration repairDelay, long roomBytes, boolean readdressing, int blockBytes) {
+        this(retention, repairDelay, roomBytes, readdressing, blockBytes, false);
     }
 
     static Setup draw(World world) {

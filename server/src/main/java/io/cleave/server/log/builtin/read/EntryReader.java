@@ -4,11 +4,11 @@ import io.cleave.core.Bugs;
 import io.cleave.core.lifecycle.Losses;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.LostEntryException;
-import io.cleave.core.log.ReclaimedEntryException;
 import io.cleave.core.log.RecordPosition;
 import io.cleave.core.table.Incarnation;
-import io.cleave.core.table.PackTiers;
 import io.cleave.core.table.Table;
+import io.cleave.server.log.builtin.objects.Bucket;
+import io.cleave.server.log.builtin.objects.ObjectReader;
 import io.cleave.server.log.builtin.wire.BookieAnswer;
 import io.cleave.server.log.builtin.wire.Bookies;
 import io.cleave.server.log.builtin.wire.EntryIds;
@@ -17,6 +17,7 @@ import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Copy;
 import io.cleave.server.log.chain.Ledger;
+import io.cleave.server.log.time.Scheduler;
 import io.cleave.server.log.window.EntryPace;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -32,7 +33,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -97,6 +100,8 @@ public final class EntryReader {
 
     private final ChainStore chains;
     private final Bookies bookies;
+    private final ObjectReader objects;
+    private final ReadFailures failures;
     private final int maxInFlight;
     private final Map<Key, Read> unfinished = new HashMap<>();
     private final Map<Long, Lane> lanes = new LinkedHashMap<>();
@@ -109,6 +114,12 @@ public final class EntryReader {
     private boolean sweeping;
 
     public EntryReader(ChainStore chains, Bookies bookies, int maxInFlight) {
+        this(chains, bookies, new ObjectReader(Bucket.NONE, chains, bookies::table, Scheduler.SYSTEM), maxInFlight);
+    }
+
+    public EntryReader(ChainStore chains, Bookies bookies, ObjectReader objects, int maxInFlight) {
+        this.objects = objects;
+        failures = new ReadFailures(chains, bookies);
         this.chains = chains;
         this.bookies = bookies;
         this.maxInFlight = maxInFlight;
@@ -175,7 +186,8 @@ public final class EntryReader {
             Read read = lane.queued.remove();
             read.deadline += Math.max(0, lane.answeredAt + DEADLINE_NANOS - read.deadline);
             if (bookies.loop().nanos() - read.deadline > 0) {
-                finish(read).completeExceptionally(unreachable(read.key));
+                finish(read)
+                        .completeExceptionally(failures.unreachable(read.key.logId(), EntryIds.entryOf(read.key.id())));
             } else {
                 inFlight.add(read);
                 lane.started.add(read);
@@ -197,10 +209,13 @@ public final class EntryReader {
             finish(read)
                     .completeExceptionally(
                             chain.holeAt(entry).get().isReclaimed()
-                                    ? reclaimed(
-                                            read.key,
+                                    ? failures.reclaimed(
+                                            read.key.logId(),
+                                            entry,
                                             chain.holding(entry).get(0).id())
                                     : new LostEntryException(read.key.logId(), entry));
+        } else if (chain.uploaded(entry).isPresent()) {
+            answerWith(objects.read(read.key.logId(), chain.uploaded(entry).get(), read.key.id()), finish(read));
         } else {
             findSources(read);
             askNext(read);
@@ -306,7 +321,10 @@ public final class EntryReader {
         } else if ((answer.kind() != BookieAnswer.Kind.SILENT || mayStaySilent(read, source)) && isLost(read, source)) {
             giveUp(read, source, new LostEntryException(read.key.logId(), EntryIds.entryOf(read.key.id())));
         } else if (answer.kind() != BookieAnswer.Kind.SILENT && seemsReclaimed(read, source)) {
-            giveUp(read, source, reclaimed(read.key, source.ledgerId()));
+            giveUp(
+                    read,
+                    source,
+                    failures.reclaimed(read.key.logId(), EntryIds.entryOf(read.key.id()), source.ledgerId()));
         } else if (whole && answer.kind() == BookieAnswer.Kind.SILENT && waited > GIVEN_UP_NANOS) {
             timedOut(read);
         } else {
@@ -355,22 +373,6 @@ public final class EntryReader {
                         .isPresent();
     }
 
-    /** An acceptance from before the restore says nothing about what the restore has cost. */
-    private RuntimeException reclaimed(Key key, long ledgerId) {
-        long entry = EntryIds.entryOf(key.id());
-        List<Integer> nodes = chains.remembered(key.logId()).ledger(ledgerId).stream()
-                .flatMap(ledger -> ledger.nodes().stream())
-                .sorted()
-                .toList();
-        boolean isAccepted = !nodes.isEmpty()
-                && nodes.stream()
-                        .map(bookies.table()::member)
-                        .allMatch(member -> member != null && !chains.isOfEarlierEpoch(member.lossAcceptedAt()));
-        return isAccepted
-                ? new LostEntryException(key.logId(), entry)
-                : new ReclaimedEntryException(key.logId(), entry, nodes);
-    }
-
     private Optional<Ledger> ledgerThatAllLack(Read read, Source source) {
         return chains.remembered(read.key.logId())
                 .ledger(source.ledgerId())
@@ -390,11 +392,26 @@ public final class EntryReader {
         CompletableFuture<byte[]> result = finish(read);
         // One that has expired meanwhile has no copies.
         Ledger ledger = chains.remembered(read.key.logId()).ledger(ledgerId).orElse(Ledger.on(ledgerId, List.of()));
-        UnheardNodes.objection(answered, ledger, EntryIds.entryOf(read.key.id()), chains.isRestored(ledgerId), bookies)
-                .thenAcceptAsync(
-                        why -> result.completeExceptionally(why.isPresent() ? why.get() : forGood), bookies.loop())
-                .exceptionally(Bugs::report);
+        Supplier<CompletableFuture<byte[]>> verdict = () -> UnheardNodes.objection(
+                        answered, ledger, EntryIds.entryOf(read.key.id()), chains.isRestored(ledgerId), bookies)
+                .thenCompose(why -> CompletableFuture.failedFuture(why.isPresent() ? why.get() : forGood));
+        answerWith(
+                objects.lookFor(read.key.logId(), ledgerId, read.key.id())
+                        .thenComposeAsync(
+                                found -> found.map(CompletableFuture::completedFuture)
+                                        .orElseGet(verdict),
+                                bookies.loop()),
+                result);
         startQueued();
+    }
+
+    private void answerWith(CompletableFuture<byte[]> answer, CompletableFuture<byte[]> result) {
+        var unused = answer.handleAsync(
+                (bytes, failure) -> failure == null
+                        ? result.complete(bytes)
+                        : result.completeExceptionally(
+                                failure instanceof CompletionException ? failure.getCause() : failure),
+                bookies.loop());
     }
 
     /** Repair doesn't read copies that it believes to be whole, so only a reader can tell it of damage. */
@@ -422,7 +439,8 @@ public final class EntryReader {
                         lane.started.isEmpty() && lane.queued.isEmpty() && now - lane.answeredAt > DEADLINE_NANOS);
         for (Read read : List.copyOf(inFlight)) {
             if (now - read.deadline > 0) {
-                finish(read).completeExceptionally(unreachable(read.key));
+                finish(read)
+                        .completeExceptionally(failures.unreachable(read.key.logId(), EntryIds.entryOf(read.key.id())));
             } else if (read.awaited.isEmpty()) {
                 askNext(read);
             } else {
@@ -468,29 +486,5 @@ public final class EntryReader {
             laneOf(read).started.remove(read);
         }
         return read.result;
-    }
-
-    private IOException unreachable(Key key) {
-        long entry = EntryIds.entryOf(key.id());
-        List<Integer> nodes = chains.borrowed().newest(key.logId()).holding(entry).stream()
-                .flatMap(ledger -> ledger.nodes().stream())
-                .toList();
-        return new IOException("can't read entry %d of log %s: %s"
-                .formatted(
-                        entry,
-                        PackTiers.nameOf(key.logId()),
-                        nodes.isEmpty()
-                                ? "the store is away or knows of no such entry"
-                                : "no good copy came from nodes " + nodes + adviceFor(key)));
-    }
-
-    private String adviceFor(Key key) {
-        List<Integer> awaited = chains.borrowed().newest(key.logId()).holding(EntryIds.entryOf(key.id())).stream()
-                .flatMap(ledger -> ledger.awaitedDisks(bookies.table()).stream())
-                .toList();
-        return awaited.isEmpty()
-                ? ""
-                : ". Put back the disks that nodes %s had before, or give them up with 'cleave node accept-loss'"
-                        .formatted(awaited);
     }
 }

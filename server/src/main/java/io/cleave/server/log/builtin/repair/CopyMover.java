@@ -123,6 +123,7 @@ public final class CopyMover {
 
     private static boolean isSound(Ledger ledger, Table table) {
         return !ledger.isOpen()
+                && !ledger.isUploaded()
                 && RepairPlan.soundCopies(ledger, table) >= Ledger.COPIES
                 && ledger.copies().stream().allMatch(copy -> RepairPlan.isSound(copy, ledger, table));
     }

@@ -85,6 +85,9 @@ public final class RepairPlan {
 
     /** Copies on one machine are lost together, so they count as one unless the cluster has too few machines. */
     public static int soundCopies(Ledger ledger, Table table) {
+        if (ledger.isUploaded()) {
+            return Ledger.COPIES;
+        }
         List<String> machines = ledger.copies().stream()
                 .filter(copy -> isSound(copy, ledger, table))
                 .map(copy ->
@@ -96,12 +99,16 @@ public final class RepairPlan {
 
     /** In how many zones it has a sound copy. A node in no zone counts as a zone of its own. */
     public static int soundZones(Ledger ledger, Table table) {
-        return (int) ledger.copies().stream()
-                .filter(copy -> isSound(copy, ledger, table))
-                .map(copy -> Zones.failureDomain(
-                        Objects.requireNonNull(table.member(copy.node())).info(), true))
-                .distinct()
-                .count();
+        return ledger.isUploaded()
+                ? Ledger.COPIES
+                : (int) ledger.copies().stream()
+                        .filter(copy -> isSound(copy, ledger, table))
+                        .map(copy -> Zones.failureDomain(
+                                Objects.requireNonNull(table.member(copy.node()))
+                                        .info(),
+                                true))
+                        .distinct()
+                        .count();
     }
 
     /** What a step is expected to copy. The chain still calls a copy whole when its disk has just been replaced. */
@@ -117,7 +124,7 @@ public final class RepairPlan {
     }
 
     Optional<Step> next(Ledger ledger, Random random) {
-        if (ledger.isOpen()) {
+        if (ledger.isOpen() || ledger.isUploaded()) {
             return Optional.empty();
         }
         List<Member> keepers = worthKeeping(ledger);

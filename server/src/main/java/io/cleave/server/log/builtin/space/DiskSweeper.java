@@ -12,6 +12,7 @@ import io.cleave.server.log.builtin.disk.FileId;
 import io.cleave.server.log.builtin.disk.Stretch;
 import io.cleave.server.log.chain.ChainLookup;
 import io.cleave.server.log.chain.ChainStore;
+import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.chain.Rotation;
 import io.cleave.server.log.retention.Sweeper;
 import io.cleave.server.log.time.Scheduler;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 
@@ -98,7 +100,7 @@ public final class DiskSweeper implements Sweeper {
         for (Map.Entry<FileId, Set<Long>> file : oldFiles(table).entrySet()) {
             boolean wasLookedAt =
                     oldFiles.containsKey(file.getKey()) || file.getKey().tier() != PackTiers.NONE;
-            if (wasLookedAt && haveAllExpired(file.getValue(), lookup)) {
+            if (wasLookedAt && haveAllGone(file.getValue(), lookup)) {
                 remove(file.getKey(), table.retention());
             }
         }
@@ -148,6 +150,19 @@ public final class DiskSweeper implements Sweeper {
                 bookie.delete(ledgerId);
             }
         }
+    }
+
+    /** For one of the {@link #oldFiles}, which hold no pack that this disk still serves. It forgets an uploaded ledger only once it may be deleted. */
+    private static boolean haveAllGone(Set<Long> ledgerIds, ChainLookup lookup)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        Set<Long> others = new TreeSet<>();
+        for (long ledgerId : ledgerIds) {
+            if (Ledger.tier(ledgerId) == PackTiers.NONE
+                    || lookup.ledger(ledgerId).filter(Ledger::isUploaded).isEmpty()) {
+                others.add(ledgerId);
+            }
+        }
+        return haveAllExpired(others, lookup);
     }
 
     static boolean haveAllExpired(Set<Long> ledgerIds, ChainLookup lookup)

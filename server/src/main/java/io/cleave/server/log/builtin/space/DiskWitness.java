@@ -43,8 +43,9 @@ final class DiskWitness {
         if (chain.state() != Chain.State.CLOSED || ledgerId > chain.lastLedgerId() || isFollowed(ledgerId, chain)) {
             return false;
         }
-        boolean wasAsked =
-                chain.ledger(ledgerId).flatMap(its -> its.copyOn(node)).isPresent();
+        boolean wasAsked = chain.ledger(ledgerId)
+                .filter(its -> its.isUploaded() || its.copyOn(node).isPresent())
+                .isPresent();
         long acknowledged = acknowledgedIn(ledgerId, table.tableEpoch() > 0 && !wasAsked);
         return acknowledged > chain.end()
                 && report(

@@ -1,0 +1,168 @@
+package io.cleave.lab.command;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.cleave.client.CleaveClient;
+import io.cleave.client.ClientOptions;
+import io.cleave.lab.cluster.ClusterSpec;
+import io.cleave.lab.cluster.LocalCluster;
+import io.cleave.lab.cluster.LoopbackHosts;
+import io.cleave.lab.cluster.ServerProcess;
+import io.cleave.server.config.Setting;
+import io.cleave.server.log.builtin.objects.Bucket;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Keeps a family's history in a real S3-compatible store, through the loss of a disk and a restore. */
+@Timeout(600)
+class ObjectStoreIT {
+    private static final Duration PATIENCE = Duration.ofSeconds(150);
+    private static final List<String> EVENTS = List.of("packed", "shipped", "delivered");
+    private static final List<String> TOPICS =
+            IntStream.range(0, 50).mapToObj(i -> "shipment." + i).toList();
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path folder;
+
+    @Test
+    void historyLeavesTheDisksAndSurvivesALostDiskAndARestore() throws Exception {
+        try (SeaweedFs store = new SeaweedFs(folder.resolve("objects"));
+                LocalCluster cluster = LocalCluster.start(
+                        folder.resolve("cluster"),
+                        ClusterSpec.ofNodes(3)
+                                .withStoreMembers(1)
+                                .withCoordinators(1)
+                                .withPartitions(3),
+                        new LoopbackHosts(),
+                        store.serverOptions())) {
+            command(cluster, "family", "add", "shipment.", "--retention=1d");
+            command(cluster, "retention", "set", "--age=1s", "--yes");
+            try (CleaveClient client = cluster.endpoints().connect(ClientOptions.DEFAULTS)) {
+                for (String event : EVENTS) {
+                    TOPICS.stream()
+                            .map(topic ->
+                                    client.append(topic, valueOf(topic, event).getBytes(UTF_8)))
+                            .toList()
+                            .forEach(CompletableFuture::join);
+                }
+            }
+            Bucket bucket = store.awaitBucket();
+            checkAnswers(bucket, store);
+            bucket.close();
+
+            await().atMost(PATIENCE)
+                    .pollInterval(Duration.ofSeconds(1))
+                    .ignoreExceptions()
+                    .until(() -> !anyDiskHasARecord(cluster));
+            requireEveryRecord(cluster);
+
+            cluster.node(1).kill();
+            cluster.node(1).emptyDisk();
+            cluster.node(1).start();
+            await().atMost(PATIENCE)
+                    .ignoreExceptions()
+                    .until(() -> cluster.admin().status().problems().isEmpty());
+            restore(cluster);
+            requireEveryRecord(cluster);
+        }
+    }
+
+    private void checkAnswers(Bucket bucket, SeaweedFs store) throws IOException {
+        bucket.put("other/a/1", "0123456789".getBytes(UTF_8)).join();
+        bucket.put("other/2", new byte[1]).join();
+
+        assertThat(bucket.list("other/").join()).containsExactlyInAnyOrder("a/", "2");
+        assertThat(bucket.list("nothing/").join()).isEmpty();
+        assertThat(bucket.get("other/a/1", 2, 3).join()).contains("234".getBytes(UTF_8));
+        assertThat(bucket.get("other/a/1", 8, 5).join()).contains("89".getBytes(UTF_8));
+        bucket.delete("other/2").join();
+        bucket.delete("other/2").join();
+        assertThat(bucket.get("other/2", 0, 1).join()).isEmpty();
+
+        Bucket stranger = store.bucketWith(
+                Files.writeString(folder.resolve("wrong"), "aws_access_key_id=test\naws_secret_access_key=wrong\n"));
+        assertThatThrownBy(() -> stranger.get("other/2", 0, 1).join()).hasMessageContaining("403");
+        stranger.close();
+    }
+
+    private void restore(LocalCluster cluster) throws Exception {
+        cluster.coordinators().forEach(ServerProcess::kill);
+        cluster.nodes().forEach(ServerProcess::kill);
+        await().atMost(PATIENCE)
+                .until(() -> table(cluster, "backup").succeeded().output().contains("complete"));
+        cluster.processes().forEach(process -> process.reconfigure(Map.of(Setting.STORE_ROOT, "/restored")));
+        table(cluster, "restore", "--accept-loss").succeeded();
+        cluster.processes().forEach(ServerProcess::start);
+        cluster.awaitServing();
+    }
+
+    private Invocation table(LocalCluster cluster, String... arguments) throws IOException, InterruptedException {
+        List<String> all = new ArrayList<>(List.of("table"));
+        all.addAll(List.of(arguments));
+        all.addAll(List.of(
+                folder.resolve("table.backup").toString(),
+                "--config",
+                cluster.node(0).folder().configFile().toString()));
+        return Invocation.of(all.toArray(String[]::new));
+    }
+
+    private static void command(LocalCluster cluster, String... arguments) throws IOException, InterruptedException {
+        Invocation.of(Stream.concat(
+                                Stream.of(arguments),
+                                Stream.of("--admin=" + cluster.adminAddresses().get(0)))
+                        .toArray(String[]::new))
+                .succeeded();
+    }
+
+    private static void requireEveryRecord(LocalCluster cluster) {
+        try (CleaveClient client = cluster.endpoints().connect(ClientOptions.DEFAULTS)) {
+            for (String topic : TOPICS) {
+                List<String> read = new ArrayList<>();
+                while (read.size() < EVENTS.size()) {
+                    var records = client.read(topic, read.size()).join();
+                    assertThat(records).isNotEmpty();
+                    records.forEach(record -> read.add(new String(record.value(), UTF_8)));
+                }
+                assertThat(read)
+                        .isEqualTo(EVENTS.stream()
+                                .map(event -> valueOf(topic, event))
+                                .toList());
+            }
+        }
+    }
+
+    private static String valueOf(String topic, String event) {
+        return "this was " + event + ": " + topic;
+    }
+
+    /** It fails if a file goes meanwhile. */
+    private static boolean anyDiskHasARecord(LocalCluster cluster) throws IOException {
+        for (ServerProcess node : cluster.nodes()) {
+            try (Stream<Path> files = Files.walk(node.folder().data())) {
+                for (Path file :
+                        files.filter(path -> path.toString().endsWith(".log")).toList()) {
+                    if (Files.readString(file, StandardCharsets.ISO_8859_1).contains("this was ")) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return false;
+    }
+}
