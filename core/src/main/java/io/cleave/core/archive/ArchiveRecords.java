@@ -6,6 +6,7 @@ import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.log.RecordKind;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.zip.CRC32C;
@@ -44,6 +45,14 @@ public record ArchiveRecords(long hash, long life) {
         return body.int32(checksumOf(body.view())).toBytes();
     }
 
+    /** As {@link #finish}, for a {@link RecordKind#PACKED_BLOCK}. */
+    public byte[] finishPacked(ByteWriter block) {
+        ByteBuffer written = block.view();
+        ByteWriter body = begin();
+        Deflation.write(written.position(written.position() + HEADER_BYTES), body);
+        return body.int32(~checksumOf(body.view())).toBytes();
+    }
+
     public byte[] listOf(List<Extent> parts) {
         ByteWriter body = begin();
         parts.forEach(part -> part.writeTo(body));
@@ -64,7 +73,10 @@ public record ArchiveRecords(long hash, long life) {
         List<B> batches = new ArrayList<>();
         Provenance provenance = null;
         long end = 0;
-        for (ByteReader in = open(record, RecordKind.BLOCK); in.remaining() > 0; ) {
+        ByteReader in = kindOf(record) == RecordKind.PACKED_BLOCK
+                ? Deflation.read(open(record, RecordKind.PACKED_BLOCK))
+                : open(record, RecordKind.BLOCK);
+        while (in.remaining() > 0) {
             long offset = in.varint();
             int offsets = (int) in.varint();
             if (offset == 0 && offsets == 0) {
@@ -104,19 +116,36 @@ public record ArchiveRecords(long hash, long life) {
         return parts;
     }
 
-    /** Whether a record of any archive, with its kind's code, is as it was written. */
-    public static boolean isSound(byte[] record) {
+    /** Whether a record of any pack, with its kind's code, is as it was written. */
+    public static boolean isSoundInPack(byte[] record) {
+        try {
+            return EnumSet.of(RecordKind.PACKED_BLOCK, RecordKind.EXTENTS).contains(kindOf(record))
+                    && hasItsChecksum(record);
+        } catch (MalformedException unknownKind) {
+            return false;
+        }
+    }
+
+    private static RecordKind kindOf(byte[] record) {
+        return RecordKind.read(new ByteReader(record));
+    }
+
+    /** A packed block's is inverted, so that it also tells the two kinds in a pack apart. */
+    private static boolean hasItsChecksum(byte[] record) {
         int end = record.length - Integer.BYTES;
-        return end > HEADER_BYTES
-                && ByteBuffer.wrap(record).getInt(end) == checksumOf(ByteBuffer.wrap(record, 1, end - 1));
+        if (end <= HEADER_BYTES) {
+            return false;
+        }
+        int checksum = checksumOf(ByteBuffer.wrap(record, 1, end - 1));
+        return ByteBuffer.wrap(record).getInt(end)
+                == (kindOf(record) == RecordKind.PACKED_BLOCK ? ~checksum : checksum);
     }
 
     /** @param record its kind's code, and then its body */
     private ByteReader open(byte[] record, RecordKind kind) {
         ByteReader in = new ByteReader(record);
-        expect(RecordKind.read(in) == kind && in.remaining() >= HEADER_BYTES + Integer.BYTES);
+        expect(RecordKind.read(in) == kind && hasItsChecksum(record));
         ByteReader body = in.slice(in.remaining() - Integer.BYTES);
-        expect(in.int32() == checksumOf(ByteBuffer.wrap(record, body.position(), body.remaining())));
         expect(body.int64() == hash && body.int64() == life);
         return body;
     }

@@ -36,6 +36,8 @@ public enum RecordKind {
     BLOCK(16, FormatLevel.THIRD),
     /** A segment's directory of blocks, or a part of an archive's catalogue of segments. */
     EXTENTS(17, FormatLevel.THIRD),
+    /** A {@link #BLOCK} in a log of packs, which may be compressed. */
+    PACKED_BLOCK(18, FormatLevel.EIGHTH),
     /** Changes to a transactional id, which is written whole among {@link #TOPICS}. */
     TRANSACTOR(20, FormatLevel.FOURTH),
     /** A transaction opens in a topic. Its first batch follows. */

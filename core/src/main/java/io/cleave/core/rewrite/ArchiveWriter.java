@@ -7,6 +7,7 @@ import io.cleave.core.archive.Extent;
 import io.cleave.core.archive.Provenance;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.log.RecordKind;
+import io.cleave.core.log.RecordPosition;
 import io.cleave.core.table.PackTiers;
 import io.cleave.core.topic.StoredBatch;
 import java.util.ArrayDeque;
@@ -142,9 +143,11 @@ final class ArchiveWriter {
         long timestamp = blockTimestamp;
         long bytes = blockBytes;
         provenances.apply(blockFrom).ifPresent(its -> ArchiveRecords.addProvenance(block, its));
-        blocks.add(site.write(tier, RecordKind.BLOCK, ArchiveRecords.finish(block))
-                .thenApply(
-                        position -> new Extent(Extent.BLOCK, position, position.entry(), blockEnd, timestamp, bytes)));
+        CompletableFuture<RecordPosition> written = tier == PackTiers.NONE
+                ? site.write(tier, RecordKind.BLOCK, ArchiveRecords.finish(block))
+                : site.write(tier, RecordKind.PACKED_BLOCK, records.finishPacked(block));
+        blocks.add(written.thenApply(
+                position -> new Extent(Extent.BLOCK, position, position.entry(), blockEnd, timestamp, bytes)));
         block = records.begin();
         blockBatches = 0;
         blockBytes = 0;

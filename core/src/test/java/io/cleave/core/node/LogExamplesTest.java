@@ -119,6 +119,7 @@ class LogExamplesTest {
                 RecordKind.AMENDED,
                 RecordKind.EARLY_INDEX,
                 RecordKind.BLOCK,
+                RecordKind.PACKED_BLOCK,
                 RecordKind.EXTENTS,
                 RecordKind.MARK,
                 RecordKind.CONTINUE,

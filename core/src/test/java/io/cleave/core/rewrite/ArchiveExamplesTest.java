@@ -15,6 +15,7 @@ import io.cleave.core.item.ItemCodec;
 import io.cleave.core.log.EntryHeader;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.RecordKind;
+import io.cleave.core.log.RecordPosition;
 import io.cleave.core.node.recovery.Replay;
 import io.cleave.core.ring.HashRanges;
 import io.cleave.core.table.FormatLevel;
@@ -93,6 +94,14 @@ class ArchiveExamplesTest {
                 assertThat(RECORDS.blockIn(block, StoredBatch::new).provenance())
                         .isEqualTo(PROVENANCE);
             }
+            for (int bytes : examples.containsKey("packed block of 1") ? List.of(1, 1000) : List.<Integer>of()) {
+                byte[] block = Objects.requireNonNull(examples.get("packed block of " + bytes));
+                assertThat(ArchiveRecords.isSoundInPack(block)).isTrue();
+                assertThat(RECORDS.blockIn(block, StoredBatch::new).batches())
+                        .singleElement()
+                        .extracting(StoredBatch::batch)
+                        .isEqualTo(new byte[bytes]);
+            }
             assertThat(topic.settings()).isEqualTo(SETTINGS);
             assertThat(LoneTopic.read(topic.view(), logs))
                     .isEqualTo(IntStream.rangeClosed(0, ARCHIVED).boxed().toList());
@@ -126,7 +135,21 @@ class ArchiveExamplesTest {
         WITH_PURGES.writeTo(withPurges);
         return written.add("gap", withGap.toBytes())
                 .add("purges", withPurges.toBytes())
-                .add("provenance", entryWithProvenance());
+                .add("provenance", entryWithProvenance())
+                .add("packed block of 1", packedBlockOf(1))
+                .add("packed block of 1000", packedBlockOf(1000));
+    }
+
+    /** Only the longer one is compressed. */
+    private static byte[] packedBlockOf(int bytes) {
+        LoneTopic lone = new LoneTopic();
+        lone.log.raiseFormatLevel(FormatLevel.EIGHTH);
+        ByteWriter block = RECORDS.begin();
+        ArchiveRecords.addBatch(block, 4, 1, new byte[bytes]);
+        RecordPosition position = lone.write(PackTiers.NONE, RecordKind.PACKED_BLOCK, RECORDS.finishPacked(block))
+                .join();
+        return lone.readRecord(position.logId(), position.entry(), position.at())
+                .join();
     }
 
     private static byte[] entryWithProvenance() {

@@ -109,7 +109,9 @@ class PackCostTest {
                 while (in.remaining() > 0) {
                     ByteReader record = in.slice(in.int32());
                     RecordKind kind = RecordKind.read(record);
-                    bytes += kind == RecordKind.BLOCK || kind == RecordKind.EXTENTS ? record.remaining() : 0;
+                    bytes += kind == RecordKind.BLOCK || kind == RecordKind.PACKED_BLOCK || kind == RecordKind.EXTENTS
+                            ? record.remaining()
+                            : 0;
                 }
             }
         }

@@ -151,13 +151,15 @@ class ObjectStoreIT {
         return "this was " + event + ": " + topic;
     }
 
-    /** It fails if a file goes meanwhile. */
+    /** Only the files of packs have names that don't begin so, and their records are compressed. It fails if a file goes meanwhile. */
     private static boolean anyDiskHasARecord(LocalCluster cluster) throws IOException {
         for (ServerProcess node : cluster.nodes()) {
             try (Stream<Path> files = Files.walk(node.folder().data())) {
                 for (Path file :
                         files.filter(path -> path.toString().endsWith(".log")).toList()) {
-                    if (Files.readString(file, StandardCharsets.ISO_8859_1).contains("this was ")) {
+                    if (!file.getFileName().toString().startsWith("0000")
+                            || Files.readString(file, StandardCharsets.ISO_8859_1)
+                                    .contains("this was ")) {
                         return true;
                     }
                 }

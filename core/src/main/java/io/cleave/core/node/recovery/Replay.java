@@ -247,7 +247,7 @@ public final class Replay {
                     topics.put(TopicAmendments.readWithProducersOf(earlier, record), header.stamp());
                 }
             }
-            case BLOCK, EXTENTS -> {}
+            case BLOCK, PACKED_BLOCK, EXTENTS -> {}
             case GROUP -> {
                 Group group = topics.group(record.int64());
                 if (group != null) {

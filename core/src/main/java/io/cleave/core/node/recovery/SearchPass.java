@@ -119,7 +119,7 @@ final class SearchPass {
                 collectorOf(header.hash()).ifPresent(each -> each.batch(header, position, stamp));
             }
             case INDEX, EARLY_INDEX -> collectorOf(record.int64()).ifPresent(each -> each.indexNode(record, position));
-            case BLOCK ->
+            case BLOCK, PACKED_BLOCK ->
                 collectorOf(record.int64(), record.int64()).ifPresent(each -> each.block(whole.get(), position));
             case EXTENTS ->
                 collectorOf(record.int64(), record.int64()).ifPresent(each -> each.extents(whole.get(), position));

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Throwables;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.coordinator.request.OperatorRequest;
-import io.cleave.core.log.Expired;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.sim.Cluster;
 import io.cleave.core.sim.Host;
@@ -23,8 +22,8 @@ import io.cleave.server.log.chain.Ledger;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -126,10 +125,13 @@ class PackSimulationTest {
         private void requireReads() {
             long now = world.now();
             await("every topic is read", () -> topics.wereAllReadSince(now));
-            CompletableFuture<?> read = topics.readAnyArchive(logs.readerOf(world.any(cluster.nodes)));
-            await("an archive is read", read::isDone);
-            var unused = read.whenComplete((all, failure) ->
-                    world.require(failure == null || Expired.caused(failure), () -> "unreadable: " + failure));
+            // A call that the bucket was given during its trouble may still fail, and an old view may have expired.
+            AtomicBoolean isRead = new AtomicBoolean();
+            await("an archive is read", () -> {
+                var unused = topics.readAnyArchive(logs.readerOf(world.any(cluster.nodes)))
+                        .thenRun(() -> isRead.set(true));
+                return isRead.get();
+            });
         }
 
         private void troubleTheBucket() {

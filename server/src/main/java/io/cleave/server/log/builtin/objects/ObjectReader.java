@@ -167,7 +167,7 @@ public final class ObjectReader {
                             ? get(key, start + head.length, lacking).thenApply(rest -> Bytes.concat(head, rest))
                             : CompletableFuture.completedFuture(head))
                     .thenApply(all -> Arrays.copyOfRange(all, Integer.BYTES, Integer.BYTES + length))
-                    .thenCompose(record -> ifSound(key, record, ArchiveRecords.isSound(record)));
+                    .thenCompose(record -> ifSound(key, record, ArchiveRecords.isSoundInPack(record)));
         });
     }
 

@@ -52,6 +52,7 @@ public final class S3Bucket implements Bucket {
     private static final int MAX_WAITING = 4096;
     private static final int READ_TIMEOUT_MS = 10_000;
     private static final int WRITE_TIMEOUT_MS = 25_000;
+    private static final int ATTEMPTS = 3;
     private static final int NOT_FOUND = 404;
     private static final int PARTIAL = 206;
     private static final int BEYOND_THE_END = 416;
@@ -75,7 +76,7 @@ public final class S3Bucket implements Bucket {
                         .region(region)
                         .credentials(keysIn(credentials))
                         .httpClient(this::send)
-                        .retryMaxAttempts(1)
+                        .retryMaxAttempts(ATTEMPTS)
                         .build(),
                 1,
                 TimeUnit.MINUTES);
