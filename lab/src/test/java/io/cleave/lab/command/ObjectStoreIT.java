@@ -51,7 +51,7 @@ class ObjectStoreIT {
                                 .withPartitions(3),
                         new LoopbackHosts(),
                         store.serverOptions())) {
-            command(cluster, "family", "add", "shipment.", "--retention=1d");
+            command(cluster, "family", "add", "shipment.", "--retention=1d", "--yes");
             command(cluster, "retention", "set", "--age=1s", "--yes");
             try (CleaveClient client = cluster.endpoints().connect(ClientOptions.DEFAULTS)) {
                 for (String event : EVENTS) {
