@@ -29,6 +29,7 @@ public record Retention(long ageMs, long maxBytes, long reclaimAfterMs) {
     private static final Duration MAX_GRAIN = Duration.ofHours(1);
     private static final int SHARES_OF_AGE = 8;
     private static final int SHARES_OF_SIZE = 16;
+    private static final int LEAST_LOG_AGES_PER_PACK = 4;
     private static final double TARGET_SHARE = 0.95;
 
     public Retention(long ageMs, long maxBytes) {
@@ -67,6 +68,11 @@ public record Retention(long ageMs, long maxBytes, long reclaimAfterMs) {
     /** Whether the lease holder may shorten the reclaim age. Every topic is then kept, and a size limit deletes nothing of those. */
     public boolean allowsEarlyReclaim() {
         return reclaimAfterMs == AUTOMATIC && !limitsSize();
+    }
+
+    /** Whether a pack could stay several times as long as logs of that age. A size limit takes the oldest first, whatever their tier. */
+    public boolean leavesTimeForPacks(long logAgeMs) {
+        return !limitsSize() && (reclaimAfterMs == AUTOMATIC || reclaimAfterMs >= LEAST_LOG_AGES_PER_PACK * logAgeMs);
     }
 
     public boolean limitsSize() {

@@ -58,7 +58,8 @@ public final class Cluster {
     private Cluster(World world, ClusterShape shape, Function<Cluster, LogLayer> logLayer, boolean verifiesStore) {
         this.verifiesStore = verifiesStore;
         this.world = world;
-        this.shape = Boolean.getBoolean("sim.continuing") ? shape.continuingLogs() : shape;
+        ClusterShape packing = Boolean.getBoolean("sim.packs") ? shape.withPacks() : shape;
+        this.shape = Boolean.getBoolean("sim.continuing") ? packing.continuingLogs() : packing;
         wire = new SimulatedNetwork(world);
         wire.mostBytesToLogs = shape.mostBytesUnderWay();
         store = new FakeStore(world, wire);

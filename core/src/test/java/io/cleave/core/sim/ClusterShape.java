@@ -34,6 +34,10 @@ public record ClusterShape(
                 nodes, machines, coordinators, partitions, topics, gossipDelay, other, patience, formatLevel);
     }
 
+    ClusterShape withPacks() {
+        return withLimits(limits.withRewrites(limits.rewrites().withPacks(true)));
+    }
+
     ClusterShape foundedAt(int level) {
         return new ClusterShape(
                 nodes, machines, coordinators, partitions, topics, gossipDelay, limits, patience, level);

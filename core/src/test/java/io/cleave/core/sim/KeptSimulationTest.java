@@ -90,9 +90,7 @@ class KeptSimulationTest {
     }
 
     static ClusterShape drawWithPacks(World world) {
-        ClusterShape shape = ClusterShape.draw(world);
-        return shape.withLimits(
-                shape.limits().withRewrites(shape.limits().rewrites().withPacks(true)));
+        return ClusterShape.draw(world).withPacks();
     }
 
     static RewriteLimits tinyLimits(World world) {

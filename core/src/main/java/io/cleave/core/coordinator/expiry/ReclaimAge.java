@@ -70,12 +70,15 @@ final class ReclaimAge {
      */
     static long chooseWithPacks(Table table, Usage usage, boolean hasMemory, boolean areUploaded) {
         Retention retention = table.retention();
-        long shortestMs = shortestMs(retention);
-        if (!retention.allowsEarlyReclaim() || TOLERANCE * shortestMs > retention.ageMs()) {
+        Retention ofLogs = retention.ofLogs(0);
+        long shortestMs = shortestMs(ofLogs);
+        if (retention.limitsSize() || TOLERANCE * shortestMs > ofLogs.ageMs()) {
             return 0;
         }
         double packedBytes = areUploaded ? 0 : BYTES_PER_PACKED_BYTE * usage.liveBytes();
         boolean gains = usage.storedBytes() > packedBytes + usage.disks() * NEGLIGIBLE_BYTES_PER_DISK;
-        return table.rounds().earlyAgeMs() > 0 || (gains && hasMemory) ? shortestMs : 0;
+        return table.rounds().earlyAgeMs() > 0 || (gains && (hasMemory || retention.keepsEveryTopic(0)))
+                ? shortestMs
+                : 0;
     }
 }

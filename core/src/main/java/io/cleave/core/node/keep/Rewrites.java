@@ -17,7 +17,6 @@ import io.cleave.core.rewrite.RewritePlan;
 import io.cleave.core.rewrite.RewriteSite;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.PackTiers;
-import io.cleave.core.table.Retention;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.AgesInLogs;
 import io.cleave.core.topic.BatchFormat;
@@ -148,18 +147,14 @@ final class Rewrites {
         });
     }
 
-    /**
-     * A search after a loss must find a thinned topic's blocks in the order in which they were written, which takes one log. And an
-     * operator's time for reclaiming leaves packs no longer than the logs, and so does a size limit, which takes the oldest first.
-     */
+    /** A search after a loss must find a thinned topic's blocks in the order in which they were written, which takes one log. */
     private PackRules rulesFor(Topic topic) {
         Table table = state.table();
         Archive archive = topic.archive();
         boolean mayPack = writesPacks()
                 && !state.log.isOutOfSpace()
                 && !packs.isOutOfSpace()
-                && !table.retention().limitsSize()
-                && table.retention().reclaimAfterMs() == Retention.AUTOMATIC
+                && table.retention().leavesTimeForPacks(table.logRetention().ageMs())
                 && !topic.settings().compacts()
                 && (archive == null || archive.cleaned().thinnedTo() == 0);
         return mayPack

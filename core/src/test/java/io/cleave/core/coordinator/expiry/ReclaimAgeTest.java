@@ -54,6 +54,20 @@ class ReclaimAgeTest {
         assertThat(ReclaimAge.choose(slow, usage(150, 100, 0), true)).isZero();
     }
 
+    @Test
+    void withPacksTheLogsAreShortOnceTheyHaveDeadBytesOrAnObjectStore() {
+        assertThat(ReclaimAge.chooseWithPacks(WEEKLY, usage(1000, 360, 36), true, false))
+                .isEqualTo(HOUR_MS);
+        assertThat(ReclaimAge.chooseWithPacks(WEEKLY, usage(400, 360, 36), true, false))
+                .isZero();
+        assertThat(ReclaimAge.chooseWithPacks(WEEKLY, usage(400, 360, 36), true, true))
+                .isEqualTo(HOUR_MS);
+        assertThat(ReclaimAge.chooseWithPacks(WEEKLY, usage(0.2, 0, 36), true, true))
+                .isZero();
+        assertThat(ReclaimAge.chooseWithPacks(WEEKLY, usage(1000, 360, 36), false, true))
+                .isZero();
+    }
+
     private static ReclaimAge.Usage usage(double storedGb, double liveGb, double gbPerHour) {
         return new ReclaimAge.Usage(storedGb * GB, liveGb * GB, 0, 3, gbPerHour * GB / HOUR_MS);
     }
