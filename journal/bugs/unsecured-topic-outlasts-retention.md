@@ -15,6 +15,7 @@ One failed read fails that whole rewrite. In both seeds it failed again and agai
 A step of `AgesInLogs` that fails is tried once more, so that one failed read doesn't cost the other steps.
 
 **A wrong step.** The first version dropped the youngest marks when many tries had added too many. That left a gap of 15 s, and 3 of 500 seeds still failed. Marks are now thinned evenly.
+It also gave an age of 0 to records that had come since the last count, to which the next count then added its whole step. That deleted records early in 3 of 150 new seeds of `ReclaimSimulationTest`, before it was merged. Such marks are now left out.
 
 **Test.** `RetentionChangeTest.aTopicThatCannotBeSecuredStillLosesItsOldRecords`. With the new hand-over, `ErasureSimulationTest#faults*` failed in 3 of 200 seeds before, and in none of 600 after.
 

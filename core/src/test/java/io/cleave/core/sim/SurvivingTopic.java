@@ -1,7 +1,11 @@
 package io.cleave.core.sim;
 
+import io.cleave.core.archive.ArchiveRecords;
+import io.cleave.core.bytes.ByteReader;
+import io.cleave.core.log.EntryHeader;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.LostEntryException;
+import io.cleave.core.log.RecordKind;
 import io.cleave.core.log.Remains;
 import io.cleave.core.log.WholeEntries;
 import io.cleave.core.node.recovery.RemainsSearch;
@@ -85,6 +89,19 @@ final class SurvivingTopic {
 
     void excuseWhatLayIn(byte[] lostEntry) {
         owed.removeIf(textOf(lostEntry)::contains);
+        ByteReader in = new ByteReader(lostEntry);
+        EntryHeader.read(in);
+        while (in.remaining() > 0) {
+            byte[] record = in.raw(in.int32());
+            ByteReader head = new ByteReader(record);
+            // Its batches may be compressed.
+            if (RecordKind.read(head) == RecordKind.PACKED_BLOCK) {
+                new ArchiveRecords(head.int64(), head.int64())
+                        .blockIn(record, (offset, offsets, batch) -> textOf(batch))
+                        .batches()
+                        .forEach(owed::remove);
+            }
+        }
     }
 
     /** Returns what excuses, at a restore, all that wasn't acknowledged by now. */

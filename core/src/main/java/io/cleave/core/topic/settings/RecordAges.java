@@ -69,10 +69,13 @@ public final class RecordAges {
 
     /** Adds what was known of the same records a moment ago. */
     public void learn(RecordAges other, long nowNanos) {
-        // The next count adds this much to every mark, and the other's may include it already.
+        // The next count adds this much to every mark, and the other's may include it already. Younger records came
+        // after the last count.
         long uncountedMs = counting ? (nowNanos - countedAtNanos) / 1_000_000 + 1 : 0;
         List<Mark> all = new ArrayList<>(marks);
-        other.marks.forEach(mark -> all.add(new Mark(mark.offset(), Math.max(0, mark.ageMs() - uncountedMs))));
+        other.marks.stream()
+                .filter(mark -> mark.ageMs() >= uncountedMs)
+                .forEach(mark -> all.add(new Mark(mark.offset(), mark.ageMs() - uncountedMs)));
         all.sort(Comparator.comparingLong(Mark::offset)
                 .thenComparingLong(Mark::ageMs)
                 .reversed());

@@ -25,6 +25,20 @@ class RecordAgesTest {
     }
 
     @Test
+    void whatItLearnsBetweenTwoCountsIsNotCountedTwice() {
+        sweep(5, 0, 0);
+        RecordAges found = new RecordAges();
+        found.know(9, MINUTE_MS);
+        found.know(7, 45 * MINUTE_MS);
+        found.know(2, 59 * MINUTE_MS);
+
+        ages.learn(found, Duration.ofMinutes(40).toNanos());
+
+        assertThat(sweep(9, 50 * MINUTE_MS, 50 * MINUTE_MS)).isEqualTo(2);
+        assertThat(sweep(9, 70 * MINUTE_MS, 70 * MINUTE_MS)).isEqualTo(7);
+    }
+
+    @Test
     void oneClockAloneAgesNothing() {
         sweep(5, 0, 0);
         assertThat(sweep(5, 10 * MINUTE_MS, YEAR_MS)).isZero();

@@ -28,6 +28,7 @@ final class FakeBucket {
     private Consumer<String> onDelete = key -> {};
     private double trouble;
     private long awayUntil;
+    private long troubledUntil;
     private int recordsServed;
 
     FakeBucket(World world) {
@@ -38,6 +39,11 @@ final class FakeBucket {
     void setTrouble(double chance) {
         trouble = chance;
         awayUntil = 0;
+    }
+
+    /** Whether every call that may have met a fault has been answered. Later readers can share such a call. */
+    boolean isCalm() {
+        return world.now() >= troubledUntil;
     }
 
     void goAway(long duration) {
@@ -122,6 +128,7 @@ final class FakeBucket {
     private <T> CompletableFuture<T> call(SimulatedProcess process, Supplier<T> effect) {
         CompletableFuture<T> result = new CompletableFuture<>();
         boolean hangs = world.now() < awayUntil || world.chance(trouble);
+        troubledUntil = trouble > 0 || hangs ? world.now() + TIMEOUT + SECOND : troubledUntil;
         if (hangs || world.chance(trouble)) {
             process.after(
                     hangs ? TIMEOUT : 20 * MS,

@@ -138,6 +138,7 @@ final class LogSimulation {
         await("every append is acknowledged", cluster.traffic::isDrained);
         cluster.settleAndReadBack();
         await("every ledger has three whole copies", this::isFullyReplicated);
+        await("the bucket has answered", logs.bucket::isCalm);
         readEveryEntry();
     }
 
