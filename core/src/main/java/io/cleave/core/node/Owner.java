@@ -132,8 +132,8 @@ public final class Owner implements Logs.Listener {
         feeds = new Feeds(state, environment, handler, store);
         uptime = new ClusterUptime(state, environment);
         TopicOrdering ordering = new TopicOrdering(state, store, uptime, environment.clock());
-        topics = new TopicOrderHandler(state, environment, handler, store, ordering);
         recalls = new PromiseRecalls(state, environment, handler, carriers);
+        topics = new TopicOrderHandler(state, environment, handler, store, ordering, recalls);
         empties = new EmptyMembers(state, store, topics, recalls);
         members = new MemberHandler(state, environment, handler, store, topics, empties);
         groups = new GroupRequestHandler(
@@ -155,7 +155,7 @@ public final class Owner implements Logs.Listener {
         names = new NameScanner(state, environment, groups, 4 * settings.chunkTopics());
         source = new HandoverSource(state, environment);
         replayCache = new ReplayCache(environment, this::rangesToReplay, this::roomToInherit);
-        follower = new LogFollower(state, environment, replayCache, settings.continuesLogs());
+        follower = new LogFollower(state, environment, replayCache);
         destination =
                 new HandoverDestination(state, environment, checkpointer, replayCache, settings, totals.handOvers());
         loads = new LoadReporter(state, environment.clock().nanos());
@@ -338,6 +338,7 @@ public final class Owner implements Logs.Listener {
             state.log.abandon();
             handler.abandonHeld();
             carriers.abandon();
+            topics.abandon();
             keeper.abandon();
             groups.abandon();
             grants.abandon();

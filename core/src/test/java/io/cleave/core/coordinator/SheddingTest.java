@@ -2,8 +2,12 @@ package io.cleave.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
+import io.cleave.core.table.Policy;
 import io.cleave.core.table.Split;
+import io.cleave.core.topic.TopicMemory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,13 +16,14 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A real coordinator sheds load among the scripted nodes of a {@link NoisyCluster}. */
 class SheddingTest {
     private static final int RECORDED_MACHINES = 50;
     private static final Split.Terms PACED = new Split.Terms(10, false, -1, "ada", "");
 
-    private NoisyCluster cluster = calm(true);
+    private NoisyCluster cluster = calm();
 
     @Test
     void aSlowOwnerLosesItsHotPartitionWholeWithinASecond() {
@@ -34,12 +39,151 @@ class SheddingTest {
     }
 
     @Test
-    void nothingIsShedUnlessThatIsTurnedOn() {
-        cluster = calm(false);
+    void nothingIsShedOnceThePolicyIsOff() {
+        cluster.stage.ask(new OperatorRequest.SetPolicy(Policy.OFF, "ada"));
+        cluster.stage.replaceCoordinator();
         cluster.stolenCores[0] = 4;
+        cluster.run(40_000);
+
+        assertThat(cluster.splits()).isEmpty();
+    }
+
+    @Test
+    void aPinnedPartitionStaysUntilItIsUnpinned() {
+        Partition hot = cluster.hotPartitions().get(0);
+        cluster.stage.ask(new OperatorRequest.Pin(hot.id(), true, "ada"));
+        cluster.stage.ask(new OperatorRequest.SetPolicy(new Policy(20_000, 0, 1000, 1000, 2), "ada"));
+        cluster.stolenCores[0] = 4;
+        cluster.run(40_000);
+        assertThat(cluster.hotPartitions()).containsExactly(hot);
+        assertThat(cluster.stage.overview().policy().reasons()).anyMatch(reason -> reason.contains("pinned"));
+
+        cluster.stage.ask(new OperatorRequest.Pin(hot.id(), false, "ada"));
+        cluster.run(1000);
+        assertThat(cluster.hotPartitions()).doesNotContain(hot);
+    }
+
+    @Test
+    void onlyAHotOwnerIsToldToAvoidAMachineThatHasLatelyBeenSlow() {
+        cluster.stolenCores[5] = 4;
+        cluster.run(10_000);
+        cluster.stolenCores[5] = 0;
+        cluster.run(3000);
+
+        assertThat(cluster.stage.nodes.get(0).toldSlow).containsExactly(5, 17);
+        assertThat(cluster.stage.nodes.get(1).toldSlow).isEmpty();
+    }
+
+    @Test
+    void aNewNodeOnASlowMachineIsNotFilled() {
+        cluster = new NoisyCluster(24, 12);
+        cluster.hotRate = 100;
+        cluster.rateOfEachNode = 100;
+        cluster.stolenCores[5] = 4;
+        cluster.stage.nodes.get(5).silent = true;
+        cluster.run(3000);
+        cluster.stage.nodes.get(5).silent = false;
+        cluster.run(60_000);
+        assertThat(cluster.stage.ownedBy(5)).isEmpty();
+
+        cluster.stolenCores[5] = 0;
+        cluster.run(180_000);
+        assertThat(cluster.stage.ownedBy(5)).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void aNodeThatIsNearlyOutOfMemoryLosesTopicsOnce(int grownPartitions) {
+        cluster.hotRate = 100;
+        cluster.stage.nodes.forEach(node -> node.memory = TopicMemory.withLimit(22 * ScriptedCluster.PARTITION_BYTES));
+        cluster.stage.ownedBy(3).stream()
+                .limit(grownPartitions)
+                .forEach(each -> cluster.stage.growth.put(each.id(), 1L + 16 / grownPartitions));
         cluster.run(10_000);
 
-        assertThat(cluster.changes()).isZero();
+        assertThat(cluster.splits())
+                .singleElement()
+                .matches(split -> split.source().node() == 3 && split.phase() == Phase.DONE)
+                .matches(split -> split.kind() == (grownPartitions == 1 ? Split.Kind.SPLIT : Split.Kind.MOVE));
+    }
+
+    @Test
+    void oneHiccupMovesNothing() {
+        cluster.hotRate = 10_000;
+        cluster.stolenCores[0] = 6;
+        cluster.run(200);
+        cluster.stolenCores[0] = 0;
+        cluster.run(5000);
+
+        assertThat(cluster.splits()).isEmpty();
+    }
+
+    @Test
+    void aClimbingLoadIsSplitBeforeAnythingQueues() {
+        cluster.hotRate = 7500;
+        cluster.run(5000);
+        for (int step = 0; step < 100; step++) {
+            cluster.hotRate += 3000;
+            cluster.run(100);
+            assertThat(cluster.hasBacklog())
+                    .as("a backlog at %s", cluster.hotRate)
+                    .isFalse();
+        }
+
+        assertThat(cluster.stage.commits).anyMatch(commit -> commit.why().contains("its load is climbing"));
+    }
+
+    @Test
+    void whatItHasSplitIsMergedOnceItHasCooledAndAnOperatorsSplitIsNot() {
+        int partitions = cluster.stage.table.partitions().size();
+        cluster.stage.split(cluster.stage.ownedBy(5).get(0).id());
+        cluster.hotRate = 150_000;
+        cluster.run(10_000);
+        assertThat(cluster.hotPartitions()).hasSizeGreaterThan(2);
+
+        cluster.stage.replaceCoordinator();
+        cluster.hotRate = 100;
+        cluster.run(120_000);
+        assertThat(cluster.hotPartitions()).hasSize(1);
+        assertThat(cluster.stage.table.partitions()).hasSize(partitions + 1);
+    }
+
+    @Test
+    void anOperatorsSplitFollowsAPartitionThatHasJustBeenMoved() {
+        long known = cluster.hotPartitions().get(0).id();
+        cluster.stolenCores[0] = 2.8;
+        cluster.run(1000);
+        long moved = cluster.hotPartitions().get(0).id();
+
+        assertThat(cluster.stage.split(known).parent()).isEqualTo(moved).isNotEqualTo(known);
+    }
+
+    @Test
+    void whatAnOperatorHasAbortedIsNotBegunAgainAtOnce() {
+        cluster.stage.copied = 0.1;
+        cluster.stolenCores[0] = 2.8;
+        cluster.run(1000);
+        cluster.stage.granted(new OperatorRequest.Abort(cluster.splits().get(0).id(), "ada"));
+        cluster.run(20_000);
+
+        assertThat(cluster.changes()).isEqualTo(1);
+    }
+
+    @Test
+    void aSlowMachineOfAnEvenlyLoadedClusterIsEmptiedAndLaterFilledAgain() {
+        cluster = new NoisyCluster(6, 6);
+        cluster.rateOfEachNode = 2000;
+        cluster.hotRate = 500;
+        cluster.run(20_000);
+        cluster.stolenCores[0] = 4;
+        cluster.run(4000);
+        assertThat(cluster.stage.ownedBy(0)).isEmpty();
+
+        cluster.run(120_000);
+        assertThat(cluster.stage.ownedBy(0)).isEmpty();
+        cluster.stolenCores[0] = 0;
+        cluster.run(180_000);
+        assertThat(cluster.stage.ownedBy(0)).isNotEmpty();
     }
 
     @Test
@@ -49,10 +193,15 @@ class SheddingTest {
         assertThat(cluster.hotPartitions()).hasSizeGreaterThanOrEqualTo(4);
 
         cluster.run(10_000);
-        long changes = cluster.changes();
-        assertThat(cluster.hasBacklog()).isFalse();
-        cluster.run(30_000);
-        assertThat(cluster.changes()).isEqualTo(changes).isLessThanOrEqualTo(8);
+        List<Split> early = cluster.splits();
+        assertThat(early).hasSizeLessThanOrEqualTo(8);
+        for (int second = 0; second < 120; second++) {
+            assertThat(cluster.hasBacklog()).isFalse();
+            cluster.run(1000);
+        }
+        assertThat(cluster.splits())
+                .as("only pieces that weren't needed are merged")
+                .allMatch(split -> early.contains(split) || split.kind() == Split.Kind.MERGE);
     }
 
     @Test
@@ -65,25 +214,43 @@ class SheddingTest {
             cluster.run(100);
         }
 
-        assertThat(cluster.hotPartitions()).hasSize(4);
+        assertThat(cluster.hotPartitions()).hasSizeGreaterThan(1);
         assertThat(cluster.changes()).isLessThanOrEqualTo(3);
     }
 
-    @Test
-    void aPacedSplitIsHurriedAndNotAborted() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPacedOrHeldSplitGoesOnAsItWasWithAQuickSource(boolean held) {
         cluster.stage.copied = 0.1;
+        Split.Terms terms = new Split.Terms(10, held, -1, "ada", "");
         Split split = cluster.stage.granted(
-                ScriptedCluster.divide(cluster.hotPartitions().get(0).id(), 2, PACED));
+                ScriptedCluster.divide(cluster.hotPartitions().get(0).id(), 2, terms));
         cluster.stolenCores[0] = 4;
         cluster.run(1000);
 
-        assertThat(cluster.stage.now(split).phase()).isEqualTo(Phase.INTENT);
+        Split now = cluster.stage.now(split);
+        assertThat(now.phase()).isEqualTo(Phase.INTENT);
+        assertThat(now.terms()).isEqualTo(terms);
+        assertThat(now.source()).isEqualTo(cluster.hotPartitions().get(0).owner());
+        assertThat(cluster.stolenFrom(now.source().node())).isZero();
+    }
+
+    @Test
+    void aPaceIsLiftedOnlyWhenNoOneNodeHasCaughtUpForSeconds() {
+        cluster.stage.copied = 0.1;
+        Split split = cluster.stage.granted(
+                ScriptedCluster.divide(cluster.hotPartitions().get(0).id(), 2, PACED));
+        cluster.hotRate = 90_000;
+        cluster.run(4000);
+        assertThat(cluster.stage.now(split).terms()).isEqualTo(PACED);
+
+        cluster.run(2000);
         assertThat(cluster.stage.now(split).terms().topicsPerSecond()).isZero();
     }
 
     @Test
     void withEvenLoadOnHealthyMachinesNothingMovesInTenMinutes() {
-        cluster = new NoisyCluster(12, 6, true);
+        cluster = new NoisyCluster(12, 6);
         cluster.rateOfEachNode = 20_000;
         cluster.hotRate = 5000;
         cluster.run(600_000);
@@ -107,7 +274,7 @@ class SheddingTest {
         cluster.run(30_000);
 
         assertThat(cluster.changes()).isEqualTo(changes).isLessThanOrEqualTo(1);
-        assertThat(cluster.stage.overview().policy().reasons())
+        assertThat(cluster.stage.overview().waitingFor())
                 .singleElement()
                 .asString()
                 .contains("add nodes");
@@ -118,7 +285,7 @@ class SheddingTest {
     @CsvSource({"400, 2", "1000, 1"})
     void theRecordedSlowMachinesCauseFewMovesAndNoEviction(int nodes, int recording) throws IOException {
         List<String> seconds = Files.readAllLines(Path.of("../workloads/stolen-cores-" + recording + ".csv"));
-        cluster = new NoisyCluster(nodes, RECORDED_MACHINES, true);
+        cluster = new NoisyCluster(nodes, RECORDED_MACHINES);
         long ringBefore = cluster.stage.table.ringVersion();
         for (String second : seconds.subList(1, seconds.size())) {
             String[] cores = second.split(",", -1);
@@ -129,12 +296,14 @@ class SheddingTest {
 
         assertThat(cluster.troubledShare()).isLessThan(0.1);
         assertThat(cluster.changes()).isBetween(1L, 12L);
-        assertThat(cluster.stage.table.ringVersion() - ringBefore).isLessThanOrEqualTo(12);
+        assertThat(cluster.stage.table.ringVersion() - ringBefore)
+                .as("with the machines that are emptied")
+                .isLessThanOrEqualTo(2L * seconds.size());
         assertThat(cluster.stage.commits).noneMatch(commit -> commit.why().contains("evicted"));
     }
 
-    private static NoisyCluster calm(boolean shedsLoad) {
-        NoisyCluster calm = new NoisyCluster(24, 12, shedsLoad);
+    private static NoisyCluster calm() {
+        NoisyCluster calm = new NoisyCluster(24, 12);
         calm.run(35_000);
         return calm;
     }

@@ -59,7 +59,7 @@ public final class Cluster {
         this.verifiesStore = verifiesStore;
         this.world = world;
         ClusterShape packing = Boolean.getBoolean("sim.packs") ? shape.withPacks() : shape;
-        this.shape = Boolean.getBoolean("sim.continuing") ? packing.continuingLogs() : packing;
+        this.shape = Boolean.getBoolean("sim.followers") ? packing.withFollowers() : packing;
         wire = new SimulatedNetwork(world);
         wire.mostBytesToLogs = shape.mostBytesUnderWay();
         store = new FakeStore(world, wire);

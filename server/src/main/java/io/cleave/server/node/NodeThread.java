@@ -6,6 +6,7 @@ import io.cleave.core.group.GroupList;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.load.Delivery;
 import io.cleave.core.node.Node;
+import io.cleave.core.node.serve.RequestHandler;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.ordering.Attempt;
 import io.cleave.core.protocol.Message;
@@ -26,12 +27,14 @@ import io.cleave.core.transaction.TransactionRequest;
 import io.cleave.core.transaction.TransactorView;
 import io.cleave.server.kafka.memory.AppendGate;
 import io.cleave.server.kafka.memory.BulkAppends;
+import io.cleave.server.kafka.memory.WriteClock;
 import io.cleave.server.net.Sockets;
 import io.cleave.server.process.FailStop;
 import io.cleave.server.util.Alarm;
 import io.cleave.server.util.Timers;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -42,6 +45,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one thread that calls a {@link Node}. Everybody else posts to it, and bounds what they have outstanding. Between the
@@ -58,11 +62,16 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
     /** Enough to bring the log's next write well forward. */
     private static final int BURST_BYTES = 32 << 10;
 
-    private record ClientTask(long queuedAtNanos, Consumer<Node> work) {}
+    /** Their topics' cache misses overlap. More wouldn't stay in the cache until their turn. */
+    private static final int LONE_APPENDS_PREFETCHED = 16;
+
+    /** @param loneAppend if that is all that it brings */
+    private record ClientTask(long queuedAtNanos, @Nullable Append loneAppend, Consumer<Node> work) {}
 
     private final long lingerNanos;
     private final AppendGate gate;
     private final BulkAppends bulk = new BulkAppends(this::wake);
+    private final WriteClock clock = new WriteClock(this::wake);
     private final AtomicLong bytesWhileAsleep = new AtomicLong();
     private final Queue<Consumer<Node>> controlTasks = new ConcurrentLinkedQueue<>();
     private final Queue<ClientTask> clientTasks = new ConcurrentLinkedQueue<>();
@@ -70,6 +79,7 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
     /** The gate doesn't hold relays back. In one queue with them, direct writers would find it shut for as long as the node is behind. */
     private final Queue<Consumer<Node>> relaysTasks = new ConcurrentLinkedQueue<>();
 
+    private final List<Append> nextAppends = new ArrayList<>();
     private final EventLoop loop = Sockets.thread("node", false);
 
     /** Whether a turn will come without being asked for. Before the start and after the end, nobody is to ask. */
@@ -78,15 +88,20 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
     private final Alarm alarm = new Alarm(Timers.on(loop), this::wake);
     private volatile Runnable turn = () -> {};
     private volatile long wakeAtNanos;
+    private volatile long provedOwnerAtNanos = Long.MIN_VALUE;
     private volatile boolean gathering;
     private volatile Relayed.Advice advice = Relayed.Advice.DIRECT;
     private volatile LongPredicate knownCarriers = hash -> false;
     private volatile boolean closed;
 
+    /** Whether the last turn left work undone. */
+    private boolean isBehind;
+
     NodeThread(Duration linger, AppendGate gate) {
         lingerNanos = linger.toNanos();
         this.gate = gate;
         gate.pace(bulk);
+        gate.setClock(clock);
     }
 
     void start(Node node, Runnable afterTick) {
@@ -116,17 +131,17 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
     }
 
     private void postForClient(Consumer<Node> task, long timeoutNanos) {
-        postForClient(task, System.nanoTime(), timeoutNanos);
+        postForClient(new ClientTask(System.nanoTime(), null, task), timeoutNanos);
     }
 
-    private void postForClient(Consumer<Node> task, long now, long timeoutNanos) {
-        clientTasks.add(new ClientTask(now, task));
-        wakeWithin(timeoutNanos, now);
+    private void postForClient(ClientTask task, long timeoutNanos) {
+        clientTasks.add(task);
+        wakeWithin(timeoutNanos, task.queuedAtNanos());
     }
 
     /** A wake-up costs more than most requests do, so a thread that will wake within that delay is left asleep. */
     private void wakeWithin(long timeoutNanos, long now) {
-        if (timeoutNanos == 0 || wakeAtNanos - now > timeoutNanos) {
+        if ((timeoutNanos == 0 || wakeAtNanos - now > timeoutNanos) && !clock.holdsWake(now)) {
             wake();
         }
     }
@@ -138,7 +153,7 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
     }
 
     private void takeTurn(Node node, Runnable afterTick) {
-        if (closed) {
+        if (closed || waitsForRead()) {
             return;
         }
         serve(controlTasks, node);
@@ -147,10 +162,13 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
         long dueAt = node.tick();
         long now = System.nanoTime();
         dueAt = Math.min(dueAt, bulk.update(node.crowding(), now));
-        long gathersUntil = Math.min(node.gathersUntilNanos(), now + lingerNanos);
+        RequestHandler handler = node.handler();
+        long gathersUntil = handler == null ? now : Math.min(handler.gathersUntilNanos(), now + lingerNanos);
         gathering = gathersUntil > now;
+        clock.willWriteAt(Math.max(gathersUntil, now));
         wakeAtNanos = gathering ? Math.min(dueAt, gathersUntil) : dueAt;
         advice = node.advice();
+        provedOwnerAtNanos = handler == null ? Long.MIN_VALUE : handler.provedOwnerAtNanos();
         afterTick.run();
         bytesWhileAsleep.set(0);
         // Before looking at the queues, so that a task posted in between finds somebody to wake.
@@ -158,12 +176,29 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
         if (clientTasks.isEmpty()) {
             gate.open();
         }
-        if (controlTasks.isEmpty() && clientTasks.isEmpty() && relaysTasks.isEmpty()) {
+        isBehind = !controlTasks.isEmpty() || !clientTasks.isEmpty() || !relaysTasks.isEmpty();
+        if (!isBehind) {
             alarm.set(wakeAtNanos);
         } else if (!awake.getAndSet(true)) {
             // Unlike a plain task, this lets the sockets be served first.
             loop.schedule(turn, 0, TimeUnit.NANOSECONDS);
         }
+    }
+
+    /** If the quiet writers' appends are being read just now, they would miss this write by a moment and wait for a whole further one. */
+    private boolean waitsForRead() {
+        long now = System.nanoTime();
+        long until = clock.readOwedUntil(now);
+        if (until == WriteClock.NEVER || isBehind || !controlTasks.isEmpty()) {
+            return false;
+        }
+        alarm.set(until);
+        clock.wakeAfterRead();
+        awake.set(false);
+        if (clock.readOwedUntil(now) == WriteClock.NEVER || !controlTasks.isEmpty()) {
+            wake();
+        }
+        return true;
     }
 
     private static void serve(Queue<Consumer<Node>> tasks, Node node) {
@@ -176,7 +211,10 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
     private void serveClients(Node node) {
         long now = System.nanoTime();
         long tickAt = now + MAX_NANOS_PER_TICK;
-        while (now < tickAt && !clientTasks.isEmpty()) {
+        for (int prefetched = 0; now < tickAt && !clientTasks.isEmpty(); prefetched--) {
+            if (prefetched == 0) {
+                prefetched = prefetchNext(node);
+            }
             ClientTask task = clientTasks.remove();
             if (now - task.queuedAtNanos() > lingerNanos + MAX_QUEUE_DELAY_NANOS) {
                 gate.shut();
@@ -186,6 +224,25 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
             task.work().accept(node);
             now = System.nanoTime();
         }
+    }
+
+    /** Returns how many tasks it has looked at. A request with several appends prefetches its own. */
+    private int prefetchNext(Node node) {
+        int tasks = 0;
+        for (ClientTask task : clientTasks) {
+            if (task.loneAppend() != null) {
+                nextAppends.add(task.loneAppend());
+            }
+            if (++tasks == LONE_APPENDS_PREFETCHED) {
+                break;
+            }
+        }
+        RequestHandler handler = nextAppends.size() > 1 ? node.handler() : null;
+        if (handler != null) {
+            handler.prefetch(nextAppends);
+        }
+        nextAppends.clear();
+        return tasks;
     }
 
     @Override
@@ -203,7 +260,9 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
                 };
         // A transaction waits for three writes in a row, so it waits for no linger.
         boolean isTransactional = !appends.isEmpty() && appends.get(0).transaction() != null;
-        postForClient(task, now, isTransactional ? 0 : timeoutNanos(bytes));
+        postForClient(
+                new ClientTask(now, appends.size() == 1 ? appends.get(0) : null, task),
+                isTransactional ? 0 : timeoutNanos(bytes));
     }
 
     /** The log writes sooner once it has enough, but a sleeping node can't see a burst arrive, such as a split's child. */
@@ -218,6 +277,11 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
     @Override
     public boolean isKnownCarrier(long hash) {
         return knownCarriers.test(hash);
+    }
+
+    @Override
+    public long provedOwnerAtNanos() {
+        return provedOwnerAtNanos;
     }
 
     @Override

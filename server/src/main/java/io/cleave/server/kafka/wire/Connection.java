@@ -14,16 +14,14 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.DuplexChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,7 +55,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     private final OpenRequests open;
     private final Inbox inbox;
     private final Outbox outbox;
-    private final Future<?> watchdog;
+    private final ConnectionThread thread;
+    private final ThreadChoice threadChoice;
     private final IdleConnections.Entry place;
     private volatile @Nullable Supplier<@Nullable Throttles> ownersThrottles;
     private boolean used;
@@ -69,6 +68,18 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
     public Connection(
             Channel channel, Limits limits, MemoryPools budgets, ConnectionHandler handler, Principal principal) {
+        this(channel, limits, budgets, handler, principal, new ThreadChoice(new PortThread(channel.eventLoop()), null));
+    }
+
+    /** On the thread that it begins on. */
+    public Connection(
+            Channel channel,
+            Limits limits,
+            MemoryPools budgets,
+            ConnectionHandler handler,
+            Principal principal,
+            ThreadChoice threadChoice) {
+        this.threadChoice = threadChoice;
         this.principal = principal;
         this.channel = channel;
         machine = PendingChannels.sourceOf(channel);
@@ -78,7 +89,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         inbox = new Inbox(this, channel, open);
         outbox = new Outbox(this, channel, open);
         place = budgets.idle().new Entry(principal.name(), () -> post(() -> PendingChannels.drop(channel)));
-        watchdog = channel.eventLoop().scheduleWithFixedDelay(guarded(this::dropIfStalled), 1, 1, TimeUnit.SECONDS);
+        thread = new ConnectionThread(channel, threadChoice.prompt, guarded(this::dropIfStalled));
     }
 
     @Override
@@ -103,7 +114,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         closed = true;
-        watchdog.cancel(false);
+        thread.stopChecks();
         place.setIdle(false);
         principal.disconnected(principalEnded);
         inbox.close();
@@ -146,12 +157,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         return greeting;
     }
 
-    Executor thread() {
-        return channel.eventLoop();
-    }
-
-    boolean isOnItsThread() {
-        return channel.eventLoop().inEventLoop();
+    ConnectionThread thread() {
+        return thread;
     }
 
     boolean isOpen() {
@@ -222,15 +229,20 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     void passOn(MemoryPools gatewaysBudgets, Supplier<@Nullable Throttles> throttles) {
         budgets = gatewaysBudgets.shareOf(principal);
         ownersThrottles = throttles;
+        readPromptly();
+    }
+
+    void readPromptly() {
+        threadChoice.readPromptly();
     }
 
     void schedule(Duration delay, Runnable task) {
-        var unused = channel.eventLoop().schedule(guarded(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+        thread.schedule(delay, guarded(task));
     }
 
     /** From any thread. */
     void throttle(long nanos) {
-        if (!channel.eventLoop().inEventLoop()) {
+        if (!thread.isHere()) {
             post(() -> throttle(nanos));
         } else {
             inbox.throttle(nanos);
@@ -254,12 +266,24 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     void hangUp(String reason) {
         if (channel.isOpen()) {
             LOG.info("Closing the connection from {}: {}", channel.remoteAddress(), reason);
-            channel.close();
+            if (thread.isHere() || !post(channel::close)) {
+                channel.close();
+            }
         }
     }
 
     boolean hasAnsweredAll() {
         return open.isEmpty() && outbox.isEmpty();
+    }
+
+    void close() {
+        channel.close();
+    }
+
+    void resetOnClose() {
+        if (channel.isOpen()) {
+            channel.config().setOption(ChannelOption.SO_LINGER, 0);
+        }
     }
 
     void closeOutput() {
@@ -270,7 +294,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
     /** From any thread. An empty response sends nothing. */
     void finish(Slot slot, ByteBuf response) {
-        if (channel.eventLoop().inEventLoop()) {
+        if (thread.isHere()) {
             outbox.send(slot, response);
         } else if (!post(() -> outbox.send(slot, response))) {
             response.release();
@@ -290,7 +314,25 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         ForgottenRequests.watch(request, slot, channel.eventLoop());
         clientKind.note(request.api().key(), request.version(), frame.getInt(4), slot.admittedAtNanos);
         RequestAccess access = request.access();
-        request.guarded(access.isOpen() ? () -> handler.handle(request) : () -> access.refuse(request));
+        try {
+            if (access.isOpen()) {
+                handler.handle(request);
+            } else {
+                access.refuse(request);
+            }
+        } catch (RuntimeException e) {
+            request.fail(e);
+        }
+        PortThread best =
+                threadChoice.after(request.api(), slot.requestBytes(), thread.current(), request.arrivedAtNanos());
+        if (!best.equals(thread.current()) && mayMove() && thread.moveTo(best, this::mayMove, inbox::release)) {
+            inbox.hold();
+        }
+    }
+
+    /** The socket's wish for room, and a throttle's timer, would stay behind. */
+    private boolean mayMove() {
+        return outbox.isAtRest() && !inbox.isThrottled();
     }
 
     private void dropIfStalled() {
@@ -343,7 +385,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     /** False if the node is stopping. */
     boolean post(Runnable task) {
         try {
-            channel.eventLoop().execute(task);
+            thread.execute(task);
             return true;
         } catch (RejectedExecutionException e) {
             return false;

@@ -46,8 +46,8 @@ public final class RollPolicy {
 
     private final Random random;
     private final StuckBookies stuckLately = new StuckBookies();
-    private final SlowCopies slowCopies = new SlowCopies();
-    private final Comparator<Member> slowLast = Comparator.comparing(member -> slowCopies.isShunned(member.id()));
+    private final SlowCopies slowCopies;
+    private final Comparator<Member> slowLast;
     private final StandbyChoice standby = new StandbyChoice();
     private final FullDisks fullDisks;
     private final RecentPeak slowness = new RecentPeak();
@@ -70,6 +70,8 @@ public final class RollPolicy {
     public RollPolicy(Incarnation writer, int tier, int foundingNodes, Random random) {
         this.writer = writer;
         this.tier = tier;
+        slowCopies = new SlowCopies(writer.node());
+        slowLast = Comparator.comparing(member -> slowCopies.isShunned(member.id()));
         this.leastMembers = Math.min(Ledger.COPIES, foundingNodes);
         this.random = random;
         fullDisks = new FullDisks(writer.node());
