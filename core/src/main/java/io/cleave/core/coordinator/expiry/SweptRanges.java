@@ -64,8 +64,8 @@ final class SweptRanges {
         if (round != table.rounds().number()) {
             round = table.rounds().number();
             hasKeptRecords = false;
-            unmerged.clear();
             packsNeededFrom.clear();
+            unmerged.clear();
             merged = new HashRanges(List.of());
         }
     }

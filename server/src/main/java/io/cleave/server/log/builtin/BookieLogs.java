@@ -438,27 +438,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
 
     @Override
     public CompletableFuture<List<LedgerExtent>> extents() {
-        return chains.logIds().thenCompose(logIds -> {
-            List<CompletableFuture<List<LedgerExtent>>> each =
-                    logIds.stream().map(this::extentsOf).toList();
-            return CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new))
-                    .thenApply(done ->
-                            each.stream().flatMap(log -> log.join().stream()).toList());
-        });
-    }
-
-    private CompletableFuture<List<LedgerExtent>> extentsOf(long logId) {
-        return knownDurable(logId)
-                .thenApply(durable -> chains.remembered(logId).ledgers().stream()
-                        .filter(ledger -> ledger.first() != Ledger.UNKNOWN)
-                        .map(ledger -> new LedgerExtent(
-                                logId,
-                                ledger.id(),
-                                Math.max(1, (ledger.isOpen() ? durable : ledger.end()) - ledger.first()),
-                                ledger.ageMs(),
-                                ledger.nodes(),
-                                Refills.isAwaitedBy(ledger, tables.get())))
-                        .toList());
+        return new LedgerExtents(chains, tables, this).all();
     }
 
     @Override
