@@ -369,6 +369,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     /** Starts this node's share of moving packs to the object store, if it has been given one, until {@link #close()}. */
     public void startUploads(LocalBookie host, UploadWorker.Choice choice) {
         int node = config.number(Setting.NODE_ID);
+        reader.readPacksNear(node);
         objects.startIfAny(() -> new UploadWorker(
                 node, tables, chains, objects.bucket, choice, reader, host.bookie(), newPacer(), scheduler));
     }

@@ -57,9 +57,11 @@ public record LogDamage(ChainStore chains, Supplier<Table> tables, Logs logs) {
         return ledger.isWrittenOff(table) || !ledger.holes().isEmpty();
     }
 
-    /** A history that a restore gave up has reclaimed each log from its front, so the first entry that is left ends the search. */
+    /** A history that a restore gave up has reclaimed each log from its front, so the first entry that is left ends the search. So does an upload, since a missing object never passes for an expired one. */
     private CompletableFuture<Long> reclaimedTo(long logId, List<Ledger> ledgers) {
-        if (ledgers.isEmpty() || !chains.isRestored(ledgers.get(0).id())) {
+        if (ledgers.isEmpty()
+                || !chains.isRestored(ledgers.get(0).id())
+                || ledgers.get(0).isUploaded()) {
             return CompletableFuture.completedFuture(0L);
         }
         Ledger first = ledgers.get(0);

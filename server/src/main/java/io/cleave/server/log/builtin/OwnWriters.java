@@ -15,6 +15,7 @@ import io.cleave.server.log.builtin.write.WriteLatencies;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.time.Scheduler;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -55,7 +56,9 @@ final class OwnWriters {
     LogWriter open(long logId, Logs.Listener listener) {
         if (PackTiers.isPack(logId)) {
             // Appends don't wait for these, so their times say nothing of what clients see.
-            LogWriter pack = start(logId, listener, withSmallTail(LogResources.of(config)), new WriteLatencies());
+            Logs.Listener announcer =
+                    new PackAnnouncer(logId, listener, Objects.requireNonNull(own), chains, bookies.loop());
+            LogWriter pack = start(logId, announcer, withSmallTail(LogResources.of(config)), new WriteLatencies());
             packs.add(pack);
             return pack;
         }

@@ -64,9 +64,10 @@ final class LogAudit {
     private final Map<Long, Log> logs = new TreeMap<>();
     private final Map<Long, Syncs> ledgers = new HashMap<>();
     private final SizeRule sizeRule;
-    private final UploadRule uploadRule;
+    final UploadRule uploadRule;
     private final BitSet givenUp = new BitSet();
     private long acknowledgedEntries;
+    int entriesAheadOfTheirLog;
 
     LogAudit(RealLogs layer, FakeZooKeeper zooKeeper) {
         this.layer = layer;
@@ -192,6 +193,7 @@ final class LogAudit {
         if (syncs != null
                 && entry == Long.MAX_VALUE
                 && syncs.log().chain.ledger(ledgerId).isPresent()) {
+            syncs.log().chain.ledger(ledgerId).ifPresent(uploadRule::copyDeleted);
             layer.moments.announce(LogMoment.COPY_SHED, List.of(writerOf(syncs.log().id)));
         }
     }
@@ -215,12 +217,21 @@ final class LogAudit {
             long entry = log.acknowledged;
             acknowledgedEntries++;
             sizeRule.acknowledged(logId, entry);
+            entriesAheadOfTheirLog += PackTiers.isPack(logId) && isAheadOfItsLog(log, entry) ? 1 : 0;
             requireCovered(logId, entry + 1);
             world.require(
                     entry < log.chain.firstKept()
                             || log.chain.holding(entry).stream().anyMatch(ledger -> reachedTwoDisks(ledger, entry)),
                     () -> "one disk twice: " + name(logId, entry) + " was acknowledged, but two disks never had it");
         }
+    }
+
+    /** Whether a backup could know the writer's own open ledger, and not the one with this entry of its pack. */
+    private boolean isAheadOfItsLog(Log pack, long entry) {
+        Ledger holder = Iterables.getLast(pack.chain.holding(entry), null);
+        return holder != null
+                && chainOf(Incarnation.ofLog(pack.id).logId()).openLedgers().stream()
+                        .noneMatch(own -> own.beganAt().isAfter(holder.beganAt()));
     }
 
     void checkpointed(long logId, long replayFrom) {

@@ -39,12 +39,22 @@ class PackSimulationTest {
         Queue<Reach> runs = new ConcurrentLinkedQueue<>();
         Seeds.runAll(
                 60,
-                "mvn -Dquick -pl server -am test -Dtest=PackSimulationTest",
+                "mvn -Dquick -pl server -am test -Dtest=PackSimulationTest#packed*",
                 (seed, trace) -> runs.add(new Story(new World(seed, trace)).play()));
         if (!Seeds.isReplay()) {
             assertThat(runs).filteredOn(Reach::droppedPacks).hasSizeGreaterThan(runs.size() / 2);
             assertThat(runs).filteredOn(Reach::readObjects).hasSizeGreaterThan(runs.size() / 8);
         }
+    }
+
+    @Test
+    void withoutFaultsNoLedgerLeadsIntoAYoungerPack() throws IOException {
+        Seeds.runAll(8, "mvn -Dquick -pl server -am test -Dtest=PackSimulationTest#without*", (seed, trace) -> {
+            Story story = new Story(new World(seed, trace));
+            story.world.runFor(25 * SECOND);
+
+            assertThat(story.logs.audit.entriesAheadOfTheirLog).isZero();
+        });
     }
 
     private record Reach(boolean droppedPacks, boolean readObjects) {}
@@ -80,6 +90,9 @@ class PackSimulationTest {
         Reach play() {
             Operator operator = new Operator(cluster, topics.names(), world.between(2 * SECOND, 20 * SECOND));
             keepReading();
+            if (world.chance(0.5)) {
+                keepBackingUp();
+            }
             troubleTheBucket();
             world.runFor(world.between(SECOND, 4 * logs.setup.retention().ageMs() * MS));
             operator.stop();
@@ -131,6 +144,13 @@ class PackSimulationTest {
                 var unused = topics.readAnyArchive(logs.readerOf(world.any(cluster.nodes)))
                         .thenRun(() -> isRead.set(true));
                 return isRead.get();
+            });
+        }
+
+        private void keepBackingUp() {
+            world.after(world.between(SECOND, 12 * SECOND), () -> {
+                logs.backUp();
+                keepBackingUp();
             });
         }
 

@@ -1,5 +1,6 @@
 package io.cleave.server.log.sim;
 
+import io.cleave.core.log.BackupMark;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.Logs;
 import io.cleave.core.node.Node;
@@ -21,7 +22,10 @@ import io.cleave.server.log.builtin.objects.Bucket;
 import io.cleave.server.log.builtin.wire.Bookies;
 import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.ChainStore;
+import io.cleave.server.log.chain.Znodes;
 import io.cleave.server.loss.NoLosses;
+import io.cleave.server.store.Backup;
+import io.cleave.server.store.Layout;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,6 +37,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.zookeeper.Op;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each node and each coordinator's term the shipped {@link BookieLogs}, wired as the server's roles wire them. */
@@ -85,6 +90,17 @@ final class RealLogs implements LogLayer {
             return made.get(0);
         });
         return made.get(0);
+    }
+
+    /** Leaves the mark of a backup that is taken in no time. */
+    void backUp() {
+        Znodes store = zooKeeper.instant();
+        String path = new Layout(store.root()).newestBackup();
+        byte[] mark =
+                Backup.MARK_FORMAT.encode(new BackupMark(cluster.store.table().version(), world.now()));
+        boolean exists = store.get(path).join().isPresent();
+        var unused = store.transact(List.of(exists ? Op.setData(path, mark, -1) : store.creation(path, mark)));
+        audit.uploadRule.backUp(audit.allLedgers());
     }
 
     /** By node id. */

@@ -6,6 +6,7 @@ import io.cleave.core.log.Expired;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.RecordPosition;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.PackTiers;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.objects.Bucket;
 import io.cleave.server.log.builtin.objects.ObjectReader;
@@ -35,6 +36,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -58,7 +60,7 @@ public final class EntryReader {
 
     private record Key(long logId, long id) {}
 
-    private record Source(long ledgerId, int node) {}
+    record Source(long ledgerId, int node) {}
 
     private static final class Read {
         final Key key;
@@ -110,7 +112,7 @@ public final class EntryReader {
     private final Map<Long, CompletableFuture<Chain>> refreshing = new HashMap<>();
     private final Map<Integer, Long> heardAt = new HashMap<>();
     private final Map<Integer, Long> slowAt = new HashMap<>();
-    private final Set<Source> reporting = new HashSet<>();
+    private volatile IntPredicate isNear = node -> true;
     private boolean sweeping;
 
     public EntryReader(ChainStore chains, Bookies bookies, int maxInFlight) {
@@ -123,6 +125,11 @@ public final class EntryReader {
         this.chains = chains;
         this.bookies = bookies;
         this.maxInFlight = maxInFlight;
+    }
+
+    /** From now on packs are read within that node's zone if they can be. Nobody waits for those, and uploads read all of them. */
+    public void readPacksNear(int self) {
+        isNear = node -> bookies.table().zoneOf(node).equals(bookies.table().zoneOf(self));
     }
 
     /** Takes an id as in {@link EntryIds}, on any thread. Those who ask for the same thing at once share one read. */
@@ -247,6 +254,13 @@ public final class EntryReader {
                     .filter(source -> !read.awaited.contains(source))
                     .forEach(read.untried::add);
         }
+        if (PackTiers.isPack(read.key.logId())) {
+            List<Source> far = read.untried.stream()
+                    .filter(source -> !isNear.test(source.node()))
+                    .toList();
+            read.untried.removeAll(far);
+            read.untried.addAll(far);
+        }
         read.untried.addAll(doubtful);
         read.untried.addAll(slow);
     }
@@ -310,7 +324,7 @@ public final class EntryReader {
         (answer.kind() == BookieAnswer.Kind.SILENT ? slowAt : heardAt)
                 .put(source.node(), bookies.loop().nanos());
         if (answer.kind() == BookieAnswer.Kind.MAY_HAVE_LOST) {
-            reportIfUnexpected(read.key, source);
+            failures.reportIfUnexpected(read.key.logId(), EntryIds.entryOf(read.key.id()), source);
         }
         if (!inFlight.contains(read)) {
             return;
@@ -412,22 +426,6 @@ public final class EntryReader {
                         : result.completeExceptionally(
                                 failure instanceof CompletionException ? failure.getCause() : failure),
                 bookies.loop());
-    }
-
-    /** Repair doesn't read copies that it believes to be whole, so only a reader can tell it of damage. */
-    private void reportIfUnexpected(Key key, Source source) {
-        boolean unexpected = chains.remembered(key.logId())
-                .ledger(source.ledgerId())
-                .filter(ledger -> ledger.vouchesFor(source.node(), EntryIds.entryOf(key.id())))
-                .isPresent();
-        if (unexpected && reporting.add(source)) {
-            chains.update(
-                            key.logId(),
-                            chain -> EntryIds.entryOf(key.id()) < chain.firstKept()
-                                    ? chain
-                                    : chain.repair(source.ledgerId(), ledger -> ledger.doubting(source.node())))
-                    .whenCompleteAsync(Bugs.guarded((chain, failure) -> reporting.remove(source)), bookies.loop());
-        }
     }
 
     private void sweep() {

@@ -1,15 +1,18 @@
 package io.cleave.server.log.builtin.upload;
 
 import com.google.common.primitives.Longs;
+import io.cleave.core.log.BackupMark;
 import io.cleave.core.table.PackTiers;
 import io.cleave.server.log.builtin.objects.Bucket;
 import io.cleave.server.log.builtin.objects.LedgerObjects;
 import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.ChainLookup;
+import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.time.Scheduler;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,19 +28,28 @@ import java.util.stream.Stream;
  * Deletes the objects of ledgers that have left their chains, and finds ledgers whose objects are missing. It asks about whatever the
  * bucket holds, so it also gets uploads that were never finished or that landed late. It looks only in this cluster's folder, so a
  * fork deletes nothing of the original's. It blocks.
+ *
+ * <p>An object stays until a backup has been taken without its ledger. A restored chain could otherwise name a missing object, and
+ * nothing could tell that from a loss or from the wrong bucket.
  */
 final class BucketSweeper {
     /** Listing costs money, so a log that hasn't lost a ledger is listed only in one pass of so many. */
     private static final int PASSES_BETWEEN_LISTINGS = 32;
 
-    private record Listed(long firstKept, long inPass, List<String> missing) {}
+    private record Listed(long firstKept, long inPass, List<String> missing, boolean awaitsBackup) {}
 
     private final Bucket bucket;
+    private final ChainStore chains;
     private final Scheduler scheduler;
     private final Map<Long, Listed> byLog = new TreeMap<>();
+
+    /** By ledger, a version of the table by which it had left its chain. */
+    private final Map<Long, Long> expiredBy = new HashMap<>();
+
     private long passes;
 
-    BucketSweeper(Bucket bucket, Scheduler scheduler) {
+    BucketSweeper(Bucket bucket, ChainStore chains, Scheduler scheduler) {
+        this.chains = chains;
         this.bucket = bucket;
         this.scheduler = scheduler;
     }
@@ -64,8 +76,9 @@ final class BucketSweeper {
             if (last == null
                     || last.firstKept() != chain.firstKept()
                     || !last.missing().isEmpty()
+                    || last.awaitsBackup()
                     || passes - last.inPass() >= PASSES_BETWEEN_LISTINGS) {
-                byLog.put(logId, new Listed(chain.firstKept(), passes, sweep(clusterId, logId, chain, lookup)));
+                byLog.put(logId, sweep(clusterId, logId, chain, lookup));
             }
         }
         return byLog.values().stream()
@@ -73,12 +86,19 @@ final class BucketSweeper {
                 .toList();
     }
 
-    private List<String> sweep(String clusterId, long logId, Chain chain, ChainLookup lookup)
+    private Listed sweep(String clusterId, long logId, Chain chain, ChainLookup lookup)
             throws InterruptedException, ExecutionException, TimeoutException {
         Set<Long> ledgers = numbersIn(LedgerObjects.folderOf(clusterId, logId));
+        boolean awaitsBackup = false;
         for (long ledgerId : ledgers) {
-            if (Ledger.series(ledgerId) == PackTiers.seriesOf(logId) && lookup.hasExpired(ledgerId)) {
+            if (Ledger.series(ledgerId) != PackTiers.seriesOf(logId) || !lookup.hasExpired(ledgerId)) {
+                continue;
+            }
+            if (isNeededByBackup(ledgerId)) {
+                awaitsBackup = true;
+            } else {
                 deleteAllIn(LedgerObjects.folderOf(clusterId, logId, ledgerId));
+                expiredBy.remove(ledgerId);
             }
         }
         List<String> missing = new ArrayList<>();
@@ -90,7 +110,17 @@ final class BucketSweeper {
                 missing.add(LedgerObjects.of(logId, ledger).indexKey());
             }
         }
-        return missing;
+        return new Listed(chain.firstKept(), passes, missing, awaitsBackup);
+    }
+
+    /** For a ledger that has left its chain. Both reads follow writes, so neither is from before that. */
+    private boolean isNeededByBackup(long ledgerId) throws InterruptedException, ExecutionException, TimeoutException {
+        if (!expiredBy.containsKey(ledgerId)) {
+            expiredBy.put(ledgerId, scheduler.await(chains.now()).tableVersion());
+        }
+        BackupMark backup = scheduler.await(chains.newestBackup());
+        return !backup.equals(BackupMark.NONE)
+                && backup.tableVersion() <= expiredBy.getOrDefault(ledgerId, Long.MAX_VALUE);
     }
 
     /** The index goes first, since it says that an upload is whole. */

@@ -88,7 +88,7 @@ public final class UploadWorker implements AutoCloseable {
         this.scheduler = scheduler;
         uploader = new Uploader(bucket, chains, entries, pacer, scheduler);
         copies = new UploadedCopies(bucket, chains, bookie, scheduler);
-        sweeper = new BucketSweeper(bucket, scheduler);
+        sweeper = new BucketSweeper(bucket, chains, scheduler);
         passedAtNanos = scheduler.nanos();
         workedAtNanos = passedAtNanos;
     }

@@ -14,6 +14,7 @@ import io.cleave.server.log.builtin.wire.LogResources;
 import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Ledger;
+import io.cleave.server.log.chain.StoreMoment;
 import io.cleave.server.util.Alarm;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -175,6 +176,21 @@ public final class LogWriter implements Logs.Writer {
     public void endGrain(long maxCheckpointBytes) {
         bookies.loop().execute(policy::endLedger);
         listener.checkpointWanted(maxCheckpointBytes);
+    }
+
+    /** Whether its entries go to a ledger that began after that moment. If not, it begins another. Only for the writer's thread. */
+    public boolean movePast(StoreMoment moment) {
+        long ledgerId =
+                current == null ? Ledger.UNKNOWN : current.quorum().ledger().id();
+        boolean isPast = chains.remembered(logId)
+                .ledger(ledgerId)
+                .filter(its -> its.beganAt().isAfter(moment))
+                .isPresent();
+        if (!isPast) {
+            policy.endOutrunLedger(ledgerId);
+            wakeIn(0);
+        }
+        return isPast;
     }
 
     @Override

@@ -56,6 +56,7 @@ public final class RollPolicy {
     private long lookedAt;
     private int ledgersInChain;
     private boolean endWanted;
+    private long outrunLedgerId = Ledger.UNKNOWN;
     private long damagedLedgerId = Ledger.UNKNOWN;
     private long lastVersion;
     private int serial;
@@ -110,6 +111,11 @@ public final class RollPolicy {
     /** Has the present ledger ended, so that the size limit can remove it without taking younger records along. */
     void endLedger() {
         endWanted = true;
+    }
+
+    /** Has that ledger ended even if it is empty, because a ledger of packs has begun since. */
+    void endOutrunLedger(long ledgerId) {
+        outrunLedgerId = ledgerId;
     }
 
     /** Has that ledger ended, because a bookie has lost some of its entries. */
@@ -266,6 +272,9 @@ public final class RollPolicy {
         }
         if (current.ledger().id() == damagedLedgerId) {
             return Optional.of("a bookie has lost entries, and only an ended ledger is repaired");
+        }
+        if (current.ledger().id() == outrunLedgerId) {
+            return Optional.of("it is about to lead into a younger ledger of packs");
         }
         LedgerLimits limits =
                 LedgerLimits.of(PackTiers.retentionOf(tier, table), PackTiers.grainOf(tier, table), ledgersInChain);
