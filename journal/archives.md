@@ -76,7 +76,7 @@ Until a topic is kept, a node sends no report, expiry makes no commit, and no re
 
 ## Rare seeds
 
-- `ErasureSimulationTest#faults*` fails for 2 of 100 seeds, through [an open bug](bugs/unsecured-topic-outlasts-retention.md).
+- `ErasureSimulationTest#faults*` failed for 2 of 100 seeds, through [a bug](bugs/unsecured-topic-outlasts-retention.md) that is fixed.
 - `KeptSimulationTest` waits 90 s for the last tombstones to go. One seed of 300 needed 104 s at one commit, with passes that read a batch at a time. The wait before it excuses such round trips, and this one doesn't. The bound was left as it is.
 - `LossSimulationTest#restoresLosses*` failed for a seed in which `OtherCopies` read beyond the end of a log that a restore had cut short. The model took that for an error, where the real log says that the entry is lost. The seed passes with that answer, which the model now gives.
 

@@ -40,7 +40,7 @@ The one new safeguard is that an archive is published only once its packs are du
 | without an end | four times their last stay |
 | a catalogue | the owner's log while the topic changes, and then 16 times its last stay |
 
-An object store is another place for an ended ledger of a pack log. Its entries are already gathered by topic, so a small topic's day is one or two ranged requests.
+[An object store](object-store.md) is another place for an ended ledger of a pack log. [The manual's page](../docs/internals/packs.md) describes both as they are built.
 
 ## What it gains
 
@@ -51,35 +51,45 @@ An object store is another place for an ended ledger of a pack log. Its entries 
 | 32 | 23.4 | 1.01 | 1.24 |
 | 432 | 310 | 2.50 | 1.25 |
 
-A lone record of 213 bytes is a batch of about 283, so by calculation three disks would keep 4.9 to 5.0 for each byte of payload, and an object store 1.65. **That misses both targets by a tenth.** No real disk has held a pack yet.
-The excess is the eighth for late starts, the rounding of tiers, and Kafka's header of 61 bytes on each batch. The owners' logs come on top, for their age only: 48 bytes for one hour of 90 days add 0.02.
+Those figures are before compression. By calculation they gave 4.9 to 5.0 on three disks for a lone record of 213 bytes, which missed the target. The excess was the eighth for late starts, the rounding of tiers, and Kafka's header of 61 bytes on each batch.
+So each block is now deflated if that saves a 32nd, and a pack goes once nobody needs it.
+
+MEASURED
+
+## Choices on the server
+
+| question | options | chosen |
+| --- | --- | --- |
+| Which log does a ledger belong to? | A map in the store, or bits of its id. | Bit 62 and the upper eight bits of the serial. A tier then has 128 ledgers for each version of the table, and rounds make commits whenever packs are written. |
+| How do packs get files of their own? | A second store for each bookie, which would mix the tiers and need copying to free anything. Or several open files in one store. | One open file and one mark in the index for each tier. The tier is in the upper bits of the file's number, so no stored field changed. A sync of a pack's file holds the same thread as appends do. |
+| When does a released pack go? | At its age, as other logs do, or at once. | At once. Only archives lead into a pack, so its age protects nothing, and all policy is then in who asks. |
+| How are dead packs found? | A cap on every pack's age, set when the disks are mostly dead. Live bytes for each log. Or the first needed entry of each log. | The last, which is exact and costs no copy. An archive doesn't say how many bytes it has in each log, and guessing would copy a large topic again whenever it gained a small segment elsewhere. |
+| Who closes an evicted writer's packs? | Its heirs, the lease holder, or the log's keeper. | The keeper, after the burial, so that no failover waits. |
+| What of a size limit? | Packing under it, or not. | Not. The limit takes a disk's oldest entries whatever their tier, so a stay would mean nothing. Older packs take their turn and are moved to the owners' logs. |
 
 ## Wrong guesses
 
 - **That a restore leaves a pack log as long as the log that leads to it.** A backup knows the ledgers that had begun, and the owner's open ledger goes on to point into pack ledgers that began later. Seed 15 of `LossSimulationTest` found it.
   Such a read now counts as lost, and the rewrite that secures the topic takes the older copies, which the backup has held. It must be that rewrite and not the later check for losses, or a round could release those copies first.
 - **That small neighbours can be taken in as before.** By calculation, a topic with one record in each of ten periods would leave 55 copies, each for the whole retention. A neighbour now joins only a stay that is at least twice its own.
+- **That a restore seldom cuts a pack short.** Each node begins a few packs' ledgers in an hour, so by calculation most restores of 30 nodes would meet one, and the search for older copies reads every pack. `PackAnnouncer` now has the owner's log begin another ledger first.
+- **That an open ledger which waits for lost disks shows in the status.** It does only because a failover waits for it, and none waits for a pack. Seed 24 of `PackSimulationTest` stayed short of copies without any advice. The report of copies now names those disks.
 
 ## Where it stands
 
-It is in `core`, behind `RewriteLimits.packs`, which only simulations turn on. They run it with splits, failovers, faults, changes of retention, families, restores and accepted losses. `published-before-packed.patch` takes the safeguard out, and seed 0 notices.
+Packs and the object store run on real servers, and are off (`Packing`). STANDING
 
 ## What comes next, in order
 
-1. **Ledgers for pack logs.** `ChainLookup.logOf` and `ChainStore` find a ledger's log from its writer and version, so a pack's ledger must name its tier. Bit 62 of its id can mark it, with the tier in the upper 8 bits of the serial; `Ledger.tableVersion` then masks that bit.
-   Much code takes a writer's ledgers for one series in the order of their ids, and must go by writer and tier: `RemovedLogs`, `LogStarts`, `ChainStore.knowsLedger`, `BackupPins`, `LedgerAges.note`, `ShortLedgers`, `LedgerTimeline`, `OldestFirst` and `Expirer.withOlderLogs`.
-   **So must `DistrustingBookie.deletedThrough` and `newestLedgers`,** or the expiry of a young ledger makes a bookie take an older pack's for deleted. `BookieLogs.newestWriter` must stay the node's own log. `RollPolicy` should end a pack's ledger after a 64th of its stay.
-2. **Their expiry.** `Expirer` goes by `Table.reclaimAgeMsOf`, and nothing replays a pack log: `Expirer`, `SizeLimiter` and `BackedUpChains` must not ask `mayReplay` of one. A log's keeper closes the packs of an evicted writer, so that a failover never waits for that. `LogCloser` must allow one to be empty.
-   `soundEntries` must close one that a restore has left open, and give its end. `WriterWitness` and `ChainFollower` need a look. Then let `LogSimulationTest` draw the switch.
-3. **Files of their own.** A bookie frees only whole files, and mixes all ledgers in them. Each tier, or each doubling, needs its own current file, and `Index.Mark` one mark for each. Without that a pack pins the log's dead bytes.
-4. **Turn it on.** `ReclaimAge` should then choose a 32nd of the retention, or an hour, whenever the memory allows, since copies no longer repeat. Measure again on real disks, and `compacted-split.yaml` for the worst second.
-   That needs two savings first: a rewrite reads each topic's tail by itself and should share one `BatchPass`, and a kept topic takes 500 bytes of heap and stores its ages every ten minutes. A segment's age can come from its ledger instead.
-5. **Reach the targets.** Compress each block, which removes the repeated headers and keys. On made-up batches with random values, deflate took a block of ten from 1.36 bytes for a byte of payload to 1.11, and a block of one from 1.46 to 1.38.
-   That would give 4.1 on three disks and 1.4 in an object store. It needs a kind of record, for which 18 is free. Ages from ledgers also allow less than an eighth for late starts.
-6. **Packs that die early.** After a shorter retention or many deletions, a pack stays for its whole tier unless a size limit or `--reclaim-after` cuts it. A sweep sees every archive's `needs`, so it can report the lowest entry needed of each pack log for nothing. The lease holder then releases what lies below the lowest of all, and `Expirer` drops that whatever its age.
-   The manual's bound on erasure without `--reclaim-after` must then be restated.
+1. **Independent testing** of disk faults, full disks, restores of a running cluster's backup, forks and the object store on real processes. The log's simulation has no restores and no full disks with packs.
+2. **Hold idle kept topics as bytes.** Once logs are short every topic is kept, and takes about 900 bytes more of the heap, so a node holds a quarter as many. `Rewrites` and `SizeChecks` must hold a topic only while they run, and `pinIfLookedAfter` must pass over plain archives.
+   A kept topic also stores its ages every ten minutes, and every topic is in about ten checkpoints. A segment's age could come from its ledger, and checkpoints could come every half of the logs' age.
+3. **Turn it on.** Make the three properties of the object store settings, let `cleave up` take them, and remove `Packing` and `RewriteLimits.packs`. `ReclaimAge.choose` stays only for BookKeeper.
+   The manual must then say that erasure without `--reclaim-after` takes up to a pack's stay, and the sizing rule and the page on shipments get the figures above.
+4. **A command that accepts a lost object.** It should put a hole into the ledger and begin the owners' checks, as `cleave node accept-loss` does.
+5. **Packs that are mostly dead behind a live record** stay for their whole tier, unless `--reclaim-after` is set. `Archive.Need` would need the bytes in each log, which is a change of format, so decide that before step 3.
+6. **A loss is too dear.** `soundEntries` gives one front, so a written-off ledger has all older ones of its pack copied again. And any search after a loss reads every pack, uploaded ones too.
 7. **Compacted topics** still use the owner's log, because a search after a loss goes by the order of their blocks in one log. A block's `Provenance` would need a stamp.
-   A lapsed topic isn't secured after a restore, so a round may release its older copies before its check has run.
-8. **The object store,** below `Logs`: upload an ended ledger of a pack log with a table of its entries' offsets, verify it, record it in the chain through `RetentionFence`, and only then drop the copies.
+8. **A rewrite reads each topic's tail by itself,** and should share one `BatchPass`.
 
 A new owner that serves before it has rewritten its topics needs no new channel to expiry. Its partition stays unsettled and names the former log until then, which keeps that log replayable and keeps the range out of every sweep.
