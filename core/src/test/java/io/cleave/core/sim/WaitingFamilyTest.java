@@ -168,7 +168,10 @@ class WaitingFamilyTest {
             Append small = append(names.get(0), memberOn(s, owner), 1);
             owner.call(broker -> broker.append(Broker.NO_RING, List.of(small), told::addAll));
             s.world.runFor(200 * MS);
-            assertThat(told).extracting(Appended::outcome).containsExactly(Outcome.OK);
+            assertThat(told)
+                    .as("after the splits %s", s.table().splits())
+                    .extracting(Appended::outcome)
+                    .containsExactly(Outcome.OK);
         }
     }
 

@@ -1,10 +1,11 @@
 package io.cleave.server.log.builtin;
 
 import io.cleave.core.lifecycle.Losses;
-import io.cleave.core.log.LogReader;
+import io.cleave.core.log.Logs;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.log.SoundEntries;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.PackTiers;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.ChainStore;
@@ -15,9 +16,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Tells from a log's chain which of its entries a restore or an accepted loss may have cost. */
-public record LogDamage(ChainStore chains, Supplier<Table> tables, LogReader logs) {
+public record LogDamage(ChainStore chains, Supplier<Table> tables, Logs logs) {
     public CompletableFuture<SoundEntries> soundEntries(long logId) {
-        return chains.read(logId).thenCompose(chain -> {
+        return readEnded(logId).thenCompose(chain -> {
             Table table = tables.get();
             if (chain.openLedgers().stream()
                     .anyMatch(open -> open.isWrittenOff(table) || chains.isRestored(open.id()))) {
@@ -35,6 +36,13 @@ public record LogDamage(ChainStore chains, Supplier<Table> tables, LogReader log
         });
     }
 
+    /** No failover closes a pack's log, and after a restore the store may not even list it. */
+    private CompletableFuture<Chain> readEnded(long logId) {
+        return PackTiers.isPack(logId) && tables.get().hasEvicted(logId)
+                ? logs.close(logId).thenCompose(end -> chains.read(logId))
+                : chains.read(logId);
+    }
+
     /** A last ledger in which nothing was found has left the chain. */
     boolean mayBeCutShort(long logId) {
         Table table = tables.get();
@@ -49,9 +57,11 @@ public record LogDamage(ChainStore chains, Supplier<Table> tables, LogReader log
         return ledger.isWrittenOff(table) || !ledger.holes().isEmpty();
     }
 
-    /** A history that a restore gave up has reclaimed each log from its front, so the first entry that is left ends the search. */
+    /** A history that a restore gave up has reclaimed each log from its front, so the first entry that is left ends the search. So does an upload, since a missing object never passes for an expired one. */
     private CompletableFuture<Long> reclaimedTo(long logId, List<Ledger> ledgers) {
-        if (ledgers.isEmpty() || !chains.isRestored(ledgers.get(0).id())) {
+        if (ledgers.isEmpty()
+                || !chains.isRestored(ledgers.get(0).id())
+                || ledgers.get(0).isUploaded()) {
             return CompletableFuture.completedFuture(0L);
         }
         Ledger first = ledgers.get(0);
