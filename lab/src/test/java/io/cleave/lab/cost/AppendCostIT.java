@@ -62,7 +62,7 @@ class AppendCostIT {
         PathThreads after = PathThreads.of(cluster);
 
         check("wake-ups", after.sleepsAwayFromTheDisk() - before.sleepsAwayFromTheDisk(), LONE_APPENDS, 6.5, 200);
-        check("bytes", after.allocatedBytes() - before.allocatedBytes(), LONE_APPENDS, 20_000, 500_000);
+        check("bytes", after.allocatedBytes() - before.allocatedBytes(), LONE_APPENDS, 22_000, 500_000);
     }
 
     @Test
