@@ -11,6 +11,9 @@
 #   hold     requests outlast their timeouts          power    all disks forget what isn't synced; it needs root
 #   stall    the lease holder stalls in mid-split     rings    the ring changes four times a second
 #   split-restart everything is killed at 60% of a split, and some then can't reach the store
+#   ballast  150,000 topics are added and written to  sluggish all syncs take 120 ms more from now on
+#   heirs    new owners are struck, up to four in a row, before they have rewritten what they serve
+#   heirs-restart  everything is killed at that time  heirs-drain  as heirs, before and after a drained disk is emptied
 # Only for seeds from 100 up, which have zones:
 #   zone     one is paused, cut off or loses disks    two-zones  one is killed or paused until a second is killed
 # Only for feed:
@@ -21,6 +24,7 @@
 #   shorter-edit  it becomes 10 s while three topics get a longer one of their own
 # Only for kept, which is about compacted and long-lived topics:
 #   restore       the store is lost, and restored
+#   heirs-restore so is a backup from before heirs were struck
 #   shed-restore  so is a backup from before copies were given away; play it after keep
 #   reclaim       the retention is 10 minutes, and so much is overwritten that the cluster reclaims early
 #   late-restore  a backup that is older than the reclaim age is restored; play it after reclaim

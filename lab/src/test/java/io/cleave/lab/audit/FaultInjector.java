@@ -256,14 +256,18 @@ final class FaultInjector {
         evidence.tell("node-%d is drained".formatted(id));
         repairs.add(() -> await("it is undrained", () -> !admin.drain(id, false).draining()));
         admin.drain(id, true);
+        awaitDrained(id);
+        spoil(cluster.node(id));
+        spoil(Workers.any(others(cluster.node(id)), random));
+        cluster.nodes().forEach(ServerProcess::start);
+    }
+
+    void awaitDrained(int id) {
         await(
                 "it is drained",
                 () -> admin.copies().draining().getOrDefault(id, 1) == 0
                         && admin.partitions().stream().noneMatch(partition -> partition.owner() == id));
         awaitWhole();
-        spoil(cluster.node(id));
-        spoil(Workers.any(others(cluster.node(id)), random));
-        cluster.nodes().forEach(ServerProcess::start);
     }
 
     private void stopGently() {

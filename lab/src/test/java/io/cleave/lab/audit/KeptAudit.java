@@ -59,6 +59,9 @@ public final class KeptAudit {
         stage.add("keys", writers::writeManyKeys);
         stage.add("reclaim", this::causeEarlyReclaiming);
         stage.add("restore", () -> restoreAfter(() -> Workers.rest(stage.random.nextInt(1000))));
+        stage.add(
+                "heirs-restore",
+                () -> restoreAfter(() -> injector.playOnceServing(new HeirFaults(stage)::strikeInTurn)));
         stage.add("shed-restore", () -> restoreAfter(() -> injector.playOnceServing(stage.volumes::shedCopies)));
         stage.add("late-restore", () -> restoreAfter(this::outlastTheReclaimAge));
         stage.add("lossy-restore", () -> writers.whileStill(this::restoreWithLosses));

@@ -1,5 +1,6 @@
 package io.cleave.lab.audit;
 
+import com.google.common.collect.Streams;
 import io.cleave.cli.Cleave;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.lab.cluster.ServerProcess;
@@ -19,13 +20,15 @@ final class Restores {
     private final FaultInjector injector;
     private final Evidence evidence;
     private final Path folder;
+    private final List<Ballast> ballast;
     private int count;
 
-    Restores(LocalCluster cluster, FaultInjector injector, Evidence evidence, Path folder) {
+    Restores(LocalCluster cluster, FaultInjector injector, Evidence evidence, Path folder, List<Ballast> ballast) {
         this.cluster = cluster;
         this.injector = injector;
         this.evidence = evidence;
         this.folder = folder;
+        this.ballast = ballast;
     }
 
     void moveTheStore() throws IOException {
@@ -33,7 +36,7 @@ final class Restores {
         evidence.tell("everything is killed, and the store is moved");
         count++;
         stopAllButTheStore();
-        injector.await("a backup is complete", () -> table("backup").contains("complete"));
+        injector.await("a backup is complete", () -> table("backup", file()).contains("complete"));
         restore("--stayed-stopped", cluster.nodes());
         injector.awaitWhole();
     }
@@ -52,12 +55,15 @@ final class Restores {
     private void loseTheStoreAfter(Runnable meanwhile, Supplier<List<ServerProcess>> started) throws IOException {
         injector.awaitWhole();
         count++;
-        table("backup");
+        List<int[]> backedUp = ballast.stream().map(Ballast::acknowledgedEnds).toList();
+        table("backup", file());
         evidence.tell("a backup is taken");
         meanwhile.run();
+        ballast.forEach(Ballast::stopWriting);
         evidence.tell("the store is lost");
         stopAllButTheStore();
         restore("--accept-loss", started.get());
+        Streams.forEachPair(ballast.stream(), backedUp.stream(), Ballast::resumeAfterRestore);
     }
 
     private void stopAllButTheStore() {
@@ -69,19 +75,24 @@ final class Restores {
 
     private void restore(String option, List<ServerProcess> nodes) throws IOException {
         cluster.processes().forEach(process -> process.reconfigure(Map.of(Setting.STORE_ROOT, "/restored-" + count)));
-        table("restore", option)
+        table("restore", option, file())
                 .lines()
                 .filter(line -> !line.contains(" INFO "))
                 .forEach(line -> evidence.tell("  " + line));
+        // Otherwise the backup would hold back the expiry of kept records' old copies for good.
+        table("forget-backup");
         nodes.forEach(ServerProcess::start);
         cluster.coordinators().forEach(ServerProcess::start);
         injector.await("it serves", () -> cluster.admin().status().serving());
     }
 
+    private String file() {
+        return folder.resolve("table-%d.backup".formatted(count)).toString();
+    }
+
     private String table(String... arguments) throws IOException {
         List<String> all = new ArrayList<>(List.of("table"));
         all.addAll(List.of(arguments));
-        all.add(folder.resolve("table-%d.backup".formatted(count)).toString());
         all.addAll(List.of("--config", cluster.node(0).folder().configFile().toString()));
         List<String> command = Programs.likeThisJvm(List.of("-XX:TieredStopAtLevel=1"), Cleave.class, all);
         Process process = Programs.startTied(new ProcessBuilder(command).redirectErrorStream(true));

@@ -4,6 +4,7 @@ import io.cleave.core.access.Quota;
 import io.cleave.core.access.Right;
 import io.cleave.core.access.Scope;
 import io.cleave.core.ring.Address;
+import io.cleave.lab.agent.SlowSyncs;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.GatewayProcess;
 import io.cleave.lab.cluster.LocalCluster;
@@ -30,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
@@ -44,6 +46,11 @@ final class Stage {
     static final Duration RETENTION = Duration.ofSeconds(10);
 
     private static final long FIRST_SEED_WITH_ZONES = 100;
+
+    private static final int BALLAST_TOPICS = 150_000;
+
+    /** Their effect lasts, so they are played only in the first round. */
+    private static final Set<String> ONCE = Set.of("ballast", "sluggish");
 
     interface Play {
         void on(Stage stage) throws Exception;
@@ -64,6 +71,9 @@ final class Stage {
     final Restores restores;
     final Workers workers;
 
+    /** Empty until the episode of that name. */
+    private final List<Ballast> ballast = new ArrayList<>();
+
     private final Duration length;
     private final List<String> turns;
     private final Map<String, Workers.Chore> episodes = new HashMap<>();
@@ -77,13 +87,13 @@ final class Stage {
         random = new Random(new SplittableRandom(seed).nextLong());
         keys = Folders.create(folder).resolve("keys");
         network = new VirtualNetwork(seed);
-        cluster = LocalCluster.start(folder, spec(keys, seed), network);
+        cluster = LocalCluster.start(folder, spec(keys, seed), network, SlowSyncs.jvmOptions(folder));
         direct = new StockClients(cluster.bootstrapServers(), keys, evidence, seed);
         gateway = new StockClients(cluster.startGateway().address().toString(), keys, evidence, seed);
         operator = new OperatorActions(cluster, evidence);
         injector = new FaultInjector(cluster, network, operator, evidence, seed);
         volumes = new VolumeFaults(cluster, injector, evidence, seed);
-        restores = new Restores(cluster, injector, evidence, folder);
+        restores = new Restores(cluster, injector, evidence, folder, ballast);
         workers = new Workers(evidence);
     }
 
@@ -166,6 +176,12 @@ final class Stage {
         addFault("stall", scale::stallTheLeaseHolder);
         addFault("rings", scale::changeTheRingOften);
         addFault("split-restart", scale::restartEverything);
+        add("ballast", () -> ballast.add(new Ballast(cluster, evidence, BALLAST_TOPICS, seed)));
+        HeirFaults heirs = new HeirFaults(this);
+        add("sluggish", heirs::slowEverySync);
+        addFault("heirs", heirs::strikeInTurn);
+        addFault("heirs-restart", heirs::restartEverything);
+        addFault("heirs-drain", heirs::strikeInADrain);
         ZoneFaults zones = new ZoneFaults(this);
         addFault("zone", zones::loseOne);
         addFault("two-zones", zones::loseTwo);
@@ -191,12 +207,17 @@ final class Stage {
         workers.repeat("looker", 300, operator::look);
         long until = System.nanoTime() + length.toNanos();
         for (int turn = 0; until - System.nanoTime() > 0 || turn < turns.size(); turn++) {
+            String name = turns.get(turn % turns.size());
+            if (turn >= turns.size() && ONCE.contains(name)) {
+                continue;
+            }
             // One unserved partition stops all expiry, so there must be time between the faults.
             Workers.rest(turn == 0 ? calmBefore.toMillis() : random.nextLong(RETENTION.toMillis() / 2));
-            episodes.getOrDefault(turns.get(turn % turns.size()), () -> {}).run();
+            episodes.getOrDefault(name, () -> {}).run();
         }
         evidence.tell("no more faults");
         workers.finish();
+        ballast.forEach(Ballast::finish);
     }
 
     /** Returns the folder with its clients' settings. */
@@ -211,6 +232,9 @@ final class Stage {
 
     void setRetention(Duration age) {
         evidence.tell("the retention becomes " + age);
+        if (age.compareTo(Duration.ofHours(1)) < 0) {
+            ballast.forEach(Ballast::allowExpiry);
+        }
         RetentionOrder order = new RetentionOrder(age.toMillis(), null, true, false);
         injector.await(
                 "the retention is " + age,

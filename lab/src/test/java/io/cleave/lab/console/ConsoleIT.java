@@ -50,6 +50,9 @@ class ConsoleIT {
             browser.type("#sign-in input", keys.credentials(Right.VIEWER).token() + "\n");
             browser.awaitText("#figures", "4 of 4");
 
+            // Find reports a topic that doesn't exist yet, and isn't tried again.
+            await().atMost(Duration.ofSeconds(60))
+                    .until(() -> client.endOffset(HOSTILE + "0").join() > 0);
             browser.type("#find input", HOSTILE + "0\n");
             browser.awaitText("#filter", "holding <img");
             browser.awaitText("#partitions", HOSTILE + "0");
