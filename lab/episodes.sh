@@ -14,6 +14,8 @@
 #   ballast  150,000 topics are added and written to  sluggish all syncs take 120 ms more from now on
 #   heirs    new owners are struck, up to four in a row, before they have rewritten what they serve
 #   heirs-restart  everything is killed at that time  heirs-drain  as heirs, before and after a drained disk is emptied
+#   hot      one range of the ballast gets hot        chase    its owners lose most of their CPU in turn, and then heirs
+#   slow-source    its owner loses most of its CPU while a split of it is held or paced
 # Only for seeds from 100 up, which have zones:
 #   zone     one is paused, cut off or loses disks    two-zones  one is killed or paused until a second is killed
 # Only for feed:

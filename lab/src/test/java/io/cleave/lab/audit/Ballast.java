@@ -3,6 +3,7 @@ package io.cleave.lab.audit;
 import io.cleave.client.CleaveClient;
 import io.cleave.client.ClientOptions;
 import io.cleave.client.TopicRecord;
+import io.cleave.core.ring.PartitionRef;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.lab.os.Threads;
 import java.nio.charset.StandardCharsets;
@@ -23,6 +24,9 @@ import java.util.stream.IntStream;
  */
 final class Ballast {
     private static final String PREFIX = "ballast-";
+    static final String FIRST_HOT_TOPIC = PREFIX + 0;
+
+    private static final int HOT_APPENDS_PER_TURN = 80;
     private static final int WINDOW = 4000;
     private static final int BUSY_TOPICS = 200;
     private static final int MOST_COMPLAINTS = 50;
@@ -43,6 +47,7 @@ final class Ballast {
     private Thread writer;
     private volatile boolean isWriting;
     private volatile boolean mayExpire;
+    private volatile int[] hot = {};
 
     Ballast(LocalCluster cluster, Evidence evidence, int topics, long seed) {
         this.cluster = cluster;
@@ -56,6 +61,18 @@ final class Ballast {
         IntStream.range(0, topics).forEach(this::append);
         evidence.tell(topics + " topics are written as ballast");
         writer = startWriter();
+    }
+
+    /** From now on the 64th of the ring that has {@link #FIRST_HOT_TOPIC} gets about 8,000 appends a second. */
+    void heatOneRange() {
+        evidence.tell("one range gets hot");
+        hot = IntStream.range(0, sent.length)
+                .filter(topic -> sliceOf(names.get(topic)) == sliceOf(FIRST_HOT_TOPIC))
+                .toArray();
+    }
+
+    private static long sliceOf(String topic) {
+        return PartitionRef.labelled(topic).hash() >> (Long.SIZE - 6);
     }
 
     void allowExpiry() {
@@ -100,6 +117,9 @@ final class Ballast {
             while (isWriting) {
                 for (int i = 0; i < 10; i++) {
                     append(random.nextInt(random.nextBoolean() ? sent.length : BUSY_TOPICS));
+                }
+                for (int i = 0; hot.length > 0 && i < HOT_APPENDS_PER_TURN; i++) {
+                    append(hot[random.nextInt(hot.length)]);
                 }
                 Workers.rest(10);
             }

@@ -50,7 +50,7 @@ final class Stage {
     private static final int BALLAST_TOPICS = 150_000;
 
     /** Their effect lasts, so they are played only in the first round. */
-    private static final Set<String> ONCE = Set.of("ballast", "sluggish");
+    private static final Set<String> ONCE = Set.of("ballast", "sluggish", "hot");
 
     interface Play {
         void on(Stage stage) throws Exception;
@@ -182,6 +182,10 @@ final class Stage {
         addFault("heirs", heirs::strikeInTurn);
         addFault("heirs-restart", heirs::restartEverything);
         addFault("heirs-drain", heirs::strikeInADrain);
+        add("hot", () -> ballast.forEach(Ballast::heatOneRange));
+        SlowOwners slow = new SlowOwners(this);
+        addFault("chase", slow::chase);
+        addFault("slow-source", slow::slowTheSourceOfASplit);
         ZoneFaults zones = new ZoneFaults(this);
         addFault("zone", zones::loseOne);
         addFault("two-zones", zones::loseTwo);

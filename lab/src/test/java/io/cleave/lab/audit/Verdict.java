@@ -100,6 +100,7 @@ final class Verdict {
                                 ? "expiries"
                                 : step.reader().replaceAll("-\\d+", "")));
         System.out.println("changes: " + count(splits.values(), split -> split.kind() + " " + split.phase()));
+        System.out.println("asked for by: " + count(splits.values(), SplitView::requestedBy));
         System.out.println("looks, by how many rings the nodes were using: " + count(evidence.looks, Verdict::ringsIn));
         System.out.println("lists: " + count(evidence.lists, lister -> lister));
         System.out.printf(
