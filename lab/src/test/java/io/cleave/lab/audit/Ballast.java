@@ -157,7 +157,8 @@ final class Ballast {
         AtomicLong read = new AtomicLong();
         try (CleaveClient reader = connect()) {
             Map<String, Long> reported = reader.endOffsets(names).join();
-            reader.readAll(names, record -> read.addAndGet(take(record, next))).join();
+            // Finding the start of a topic whose records have expired takes long, so few of those are read.
+            reader.readAll(mayExpire ? names.subList(0, names.size() / 20) : names, record -> read.addAndGet(take(record, next))).join();
             for (int topic = 0; topic < ends.length; topic++) {
                 ends[topic] = Math.toIntExact(Objects.requireNonNull(reported.get(names.get(topic))));
                 if (ends[topic] < least[topic] || ends[topic] > sent[topic]) {

@@ -64,6 +64,9 @@ final class Evidence {
 
     record Look(long askedAt, long at, StatusView status, List<PartitionView> partitions, List<SplitView> splits) {}
 
+    /** Of a backup that was older than the store. */
+    record Restore(long backupBeganAt, long storeLostAt) {}
+
     final Queue<Sent> sent = new ConcurrentLinkedQueue<>();
     final Queue<Answer> answers = new ConcurrentLinkedQueue<>();
     final Queue<Step> steps = new ConcurrentLinkedQueue<>();
@@ -71,6 +74,7 @@ final class Evidence {
     final Queue<Accepted> accepted = new ConcurrentLinkedQueue<>();
     final Queue<Routed> rings = new ConcurrentLinkedQueue<>();
     final Queue<Look> looks = new ConcurrentLinkedQueue<>();
+    final Queue<Restore> restores = new ConcurrentLinkedQueue<>();
     final Set<CommitView> commits = ConcurrentHashMap.newKeySet();
     final Set<Long> abortsGranted = ConcurrentHashMap.newKeySet();
     final Set<String> deleted = ConcurrentHashMap.newKeySet();

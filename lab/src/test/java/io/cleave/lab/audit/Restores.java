@@ -56,12 +56,14 @@ final class Restores {
         injector.awaitWhole();
         count++;
         List<int[]> backedUp = ballast.stream().map(Ballast::acknowledgedEnds).toList();
+        long backupBeganAt = System.nanoTime();
         table("backup", file());
         evidence.tell("a backup is taken");
         meanwhile.run();
         ballast.forEach(Ballast::stopWriting);
         evidence.tell("the store is lost");
         stopAllButTheStore();
+        evidence.restores.add(new Evidence.Restore(backupBeganAt, System.nanoTime()));
         restore("--accept-loss", started.get());
         Streams.forEachPair(ballast.stream(), backedUp.stream(), Ballast::resumeAfterRestore);
     }

@@ -7,12 +7,15 @@ import io.cleave.core.ring.TopicNames;
 import io.cleave.core.table.Phase;
 import io.cleave.lab.audit.Evidence.Accepted;
 import io.cleave.lab.audit.Evidence.Look;
+import io.cleave.lab.audit.Evidence.Restore;
 import io.cleave.lab.audit.Evidence.Routed;
 import io.cleave.server.admin.api.CommitView;
 import io.cleave.server.admin.api.PartitionView;
 import io.cleave.server.admin.api.SplitView;
 import io.cleave.server.admin.api.StatusView;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -122,7 +125,14 @@ final class TableRules {
 
     private void splitsEndOnce() {
         Map<Long, SplitView> latest = new TreeMap<>();
+        Map<Long, SplitView> backedUp = Map.of();
+        Deque<Restore> restores = new ArrayDeque<>(evidence.restores);
         for (Look look : looks) {
+            if (!restores.isEmpty() && look.at() - restores.element().storeLostAt() > 0) {
+                // The table is as the backup had it, which is no older than the last look before that began.
+                restores.remove();
+                latest = new TreeMap<>(backedUp);
+            }
             for (SplitView split : look.splits()) {
                 SplitView before = latest.put(split.id(), split);
                 if (before != null && !mayFollow(before.phase(), split.phase())) {
@@ -134,6 +144,9 @@ final class TableRules {
                 if (split.cutoverAtMs() != 0 && evidence.abortsGranted.contains(split.id())) {
                     findings.add("split undone: cut over though its abort was granted: " + split);
                 }
+            }
+            if (!restores.isEmpty() && look.at() - restores.element().backupBeganAt() < 0) {
+                backedUp = Map.copyOf(latest);
             }
         }
     }
