@@ -128,3 +128,28 @@ In 12 runs member 1 or 2 had been the leader. A leader is ahead of its followers
 The assertion and its limits are the same. With `PatientLeader`'s pings taken out, it failed both times.
 
 The replacement of `UnevenFollowersTest` and the lifted pace in `UpgradeAudit` had a second reader, a model that didn't write them. Both keep their assertions and limits. A first try, which only waited for the members to be level, failed three times of three, because a leader stays ahead until something is written.
+
+## A search for a topic that didn't exist yet
+
+`ConsoleIT` failed once at its Find, at a load of 164, and that run's logs weren't kept. By reading, the cause is the test's own. Find asks the cluster once, and shows an error for a topic that doesn't exist.
+The test's writer creates that topic in the background, and nothing waited for it. The test now waits for the topic's first record, and asserts what it did before. The failure wasn't reproduced.
+
+`FullDisksIT` stays as it is. Its client gives up after 5 s so that the test learns that the disks are full, and any other wait of 5 s fails it. That is a fair check on a machine that runs nothing else.
+
+## Second readings
+
+A model that wrote none of these changes read each beside the test that it replaced.
+
+| test | change | reading |
+| --- | --- | --- |
+| `FullNodeIT` | Its node has 400 bytes for topics instead of 1,000. | As strict. It still demands that the first topic fits and the second is refused. |
+| `FakeLogs` | A read past the end of a log that a restore cut fails as lost, once a search has begun. | As strict for runs without losses or packs, which still fail at such a read. In the others it now does what the real log does, and a lost record is left to the checks of what clients read. |
+| `FakeLogs` | An unreadable log may stall before it fails. | Stricter. |
+| `WireIT` | The client of a refused fetch says that it is Java's. | The same assertions, but narrower: nothing here shows what a client without a name is told. |
+| `CarrierIT`, `CarrierSimulationTest` | A refusal must name its key. | Stricter. |
+| `PushedOutTest` | Its crowd is noted as the product notes writes. | As strict, and it has one more case. |
+| `TopicTest` | It counts the producers, and no longer the bytes. | It was weaker, since measuring the bytes had also sent the topic through its encoding each hour. That step is back. |
+| `NewLeadersTest` | The case of a new owner that would refuse the first batches went with the question that it tested. | Narrower, as was said. A former owner that is stopping no longer has such a case. |
+| `CrowdedTopicIT` | A new case runs at level 6 only. | It replaces nothing, but says nothing of later levels. |
+| `ci/consumer-group.yaml` | Its traffic went from 14 s to 30 s. | It was weaker, since its floor of 100 checked commits stayed. The floor is now 215, and two runs had 2,700 and 3,000. |
+| `GatheringTest` | A part that strikes seconds late is a failure of its own kind, and no longer "never fired". | As strict. `ReportTest` demands exit code 1 for it. |

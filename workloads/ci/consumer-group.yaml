@@ -12,4 +12,4 @@ events:
   - {at_phase: done, do: pause, target: source, for: 5s}
   - {after: 8s, do: kill, target: destination, for: 2s}
 expect: {rebalances: 0}
-expect_at_least: {splits_done: 1, commits_checked: 100}
+expect_at_least: {splits_done: 1, commits_checked: 215}

@@ -131,6 +131,7 @@ class TopicTest {
             append(producer, 0, 0, 1, wallMillis);
         }
         for (int hour = 1; hour <= 26; hour++) {
+            assertThat(size()).isGreaterThan(999);
             assertThat(topic.producers.size()).isEqualTo(999);
             checkpointAfter(Duration.ofHours(1));
             assertThat(append(1, 0, hour, 1, wallMillis).outcome()).isEqualTo(Outcome.OK);
