@@ -27,7 +27,7 @@ final class Ballast {
     static final String FIRST_HOT_TOPIC = PREFIX + 0;
 
     private static final int HOT_APPENDS_PER_TURN = 80;
-    private static final int WINDOW = 4000;
+    private static final int WINDOW = 20_000;
     private static final int BUSY_TOPICS = 200;
     private static final int MOST_COMPLAINTS = 50;
 

@@ -76,7 +76,7 @@ final class HeirFaults {
             if (heir.isEmpty()) {
                 return;
             }
-            Workers.rest(Workers.any(List.of(0, 20, 100, 250, 500), stage.random));
+            letItServe();
             watches = watch();
             if (stage.random.nextInt(8) == 0) {
                 stage.evidence.tell(heir.get().node + " is told to stop");
@@ -101,7 +101,7 @@ final class HeirFaults {
         beginAMove();
         for (int left = stage.random.nextInt(1, 4); left > 0; left--) {
             Optional<Watch> heir = awaitAnHeir(watches);
-            Workers.rest(Workers.any(List.of(0, 100, 250, 500), stage.random));
+            letItServe();
             stage.evidence.tell("everything is killed");
             stage.cluster.processes().forEach(ServerProcess::kill);
             heir.ifPresent(this::tellAbout);
@@ -132,6 +132,11 @@ final class HeirFaults {
         strikeInTurn();
         stage.injector.undoFaults();
         stage.injector.await("it is undrained", () -> !admin.drain(id, false).draining());
+    }
+
+    /** With slow syncs, its first acknowledgements take about 400 ms, and before those there is nothing to lose. */
+    private void letItServe() {
+        Workers.rest(Workers.any(List.of(0, 150, 450, 550, 700, 900), stage.random));
     }
 
     private void beginAMove() {
