@@ -158,7 +158,10 @@ final class Ballast {
         try (CleaveClient reader = connect()) {
             Map<String, Long> reported = reader.endOffsets(names).join();
             // Finding the start of a topic whose records have expired takes long, so few of those are read.
-            reader.readAll(mayExpire ? names.subList(0, names.size() / 20) : names, record -> read.addAndGet(take(record, next))).join();
+            reader.readAll(
+                            mayExpire ? names.subList(0, names.size() / 20) : names,
+                            record -> read.addAndGet(take(record, next)))
+                    .join();
             for (int topic = 0; topic < ends.length; topic++) {
                 ends[topic] = Math.toIntExact(Objects.requireNonNull(reported.get(names.get(topic))));
                 if (ends[topic] < least[topic] || ends[topic] > sent[topic]) {
@@ -171,10 +174,7 @@ final class Ballast {
         }
         evidence.tell("read back %d of the ballast's %d records, of which %d were sent; the longest wait was %.1f s"
                 .formatted(
-                        read.get(),
-                        IntStream.of(ends).sum(),
-                        IntStream.of(sent).sum(),
-                        longestWaitNanos.get() / 1e9));
+                        read.get(), IntStream.of(ends).sum(), IntStream.of(sent).sum(), longestWaitNanos.get() / 1e9));
         return ends;
     }
 
