@@ -8,9 +8,9 @@ import io.cleave.server.admin.api.PartitionView;
 import io.cleave.server.admin.api.SplitOrder;
 import io.cleave.server.admin.api.SplitView;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicReference;
 
 /** Takes most of the CPU from whoever owns the {@link Ballast}'s hot range, so that the cluster moves it unasked. */
 final class SlowOwners {
@@ -38,16 +38,15 @@ final class SlowOwners {
     /** The owner is the source of a split that is held, or paced so slowly that it can't end meanwhile. */
     void slowTheSourceOfASplit() {
         boolean held = stage.random.nextBoolean();
-        AtomicReference<SplitView> begun = new AtomicReference<>();
+        List<SplitView> begun = new ArrayList<>();
         stage.injector.await("the hot partition's split begins", () -> {
             String id = Long.toString(hotPartition().id());
             String key = UUID.randomUUID().toString();
-            begun.set(admin.startSplit(
+            return begun.add(admin.startSplit(
                     new SplitOrder(id, 2, "topics", null, null, null, null, held ? 0 : 20, held, key, false)));
-            return true;
         });
         released = false;
-        long id = begun.get().id();
+        long id = begun.get(0).id();
         stage.evidence.tell("split %d is %s".formatted(id, held ? "held" : "paced"));
         for (int turn = 0; turn < 2; turn++) {
             ServerProcess slowed = slowTheOwner();
@@ -79,12 +78,12 @@ final class SlowOwners {
     }
 
     private ServerProcess slowTheOwner() {
-        AtomicReference<PartitionView> found = new AtomicReference<>();
+        List<PartitionView> found = new ArrayList<>();
         stage.injector.await("the hot partition has an owner", () -> {
-            found.set(hotPartition());
-            return found.get().state() != PartitionView.State.OFFLINE;
+            PartitionView hot = hotPartition();
+            return hot.state() != PartitionView.State.OFFLINE && found.add(hot);
         });
-        ServerProcess owner = stage.cluster.node(found.get().owner());
+        ServerProcess owner = stage.cluster.node(found.get(0).owner());
         stage.evidence.tell(owner + " loses three quarters of its CPU");
         Threads.await(SPELL, Duration.ofMillis(10), () -> {
             owner.withhold();
