@@ -9,6 +9,8 @@ import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.RecentMoves;
 import io.cleave.core.table.Table;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Appended;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -16,7 +18,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -25,7 +29,12 @@ public final class Passing {
     /** Moves are forgotten at most so much later than they could be. */
     private static final long PLACES_KEPT_NANOS = Duration.ofSeconds(10).toNanos();
 
-    final Broker broker;
+    /** As {@link Broker#append}. */
+    interface Owner {
+        void append(long ringVersion, List<Append> appends, Consumer<List<Appended>> answer);
+    }
+
+    final Owner broker;
     final Network network;
     final Clock clock;
     private final Supplier<Table> tables;
@@ -39,6 +48,10 @@ public final class Passing {
 
     /** @param tables never gives an older one than the node has */
     public Passing(Broker broker, Network network, Supplier<Table> tables, Clock clock, RandomGenerator random) {
+        this((Owner) broker::append, network, tables, clock, random);
+    }
+
+    Passing(Owner broker, Network network, Supplier<Table> tables, Clock clock, RandomGenerator random) {
         this.broker = broker;
         this.network = network;
         this.tables = tables;
@@ -91,15 +104,19 @@ public final class Passing {
 
     private void answer(Address asker, Passed.AskEmptied question) {
         List<Lane> own = lanesOf(question.client());
-        Passed.Emptied answer = new Passed.Emptied(question.lane(), question.id(), self.node(), !own.isEmpty());
         AtomicInteger left = new AtomicInteger(own.size() + 1);
-        Runnable oneDone = () -> {
+        AtomicLong earliest = new AtomicLong(Passed.Emptied.NOTHING_LATER);
+        LongConsumer oneDone = laterFrom -> {
+            earliest.accumulateAndGet(laterFrom, Math::min);
             if (left.decrementAndGet() == 0) {
-                network.send(asker, answer);
+                network.send(
+                        asker,
+                        new Passed.Emptied(
+                                question.lane(), question.id(), self.node(), !own.isEmpty(), earliest.get()));
             }
         };
         own.forEach(lane -> lane.connection.execute(() -> lane.whenEmptied(question, oneDone)));
-        oneDone.run();
+        oneDone.accept(Passed.Emptied.NOTHING_LATER);
     }
 
     Places places() {

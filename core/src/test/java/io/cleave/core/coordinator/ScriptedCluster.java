@@ -41,6 +41,7 @@ import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
+import io.cleave.core.table.Policy;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.TopicMemory;
@@ -148,6 +149,7 @@ final class ScriptedCluster implements Clock {
     /** Runs all that the coordinator's thread does, for a test that measures it. */
     Executor thread = Runnable::run;
 
+    Runnable eachStep = () -> {};
     long messagesSent;
     private final CoordinatorSettings settings;
     private List<Partition> indexedRing = List.of();
@@ -164,18 +166,13 @@ final class ScriptedCluster implements Clock {
     }
 
     ScriptedCluster(List<Actor> founders, int partitions, int formatLevel, int followTopics) {
-        this(founders, partitions, formatLevel, followTopics, false);
-    }
-
-    ScriptedCluster(List<Actor> founders, int partitions, int formatLevel, int followTopics, boolean sheds) {
         settings = new CoordinatorSettings(
                         SETTINGS.nodeTimeout(),
                         SETTINGS.grace(),
                         SETTINGS.splitDeadline(),
                         founders.size(),
                         SETTINGS.hotAbove())
-                .followingFrom(followTopics)
-                .sheddingLoad(sheds);
+                .followingFrom(followTopics);
         commit(new Change.Seed("test", partitions), 1);
         if (formatLevel > FormatLevel.FIRST) {
             commit(new Change.RaiseFormatLevel(formatLevel), 1);
@@ -199,6 +196,7 @@ final class ScriptedCluster implements Clock {
         for (long end = nowMs + ms; nowMs < end; ) {
             nowMs += STEP_MS;
             thread.execute(coordinator::tick);
+            eachStep.run();
             nodes.stream()
                     .filter(node -> !node.silent && nowMs % node.heartbeatMs == 0)
                     .forEach(this::speak);
@@ -342,7 +340,8 @@ final class ScriptedCluster implements Clock {
             Partition is = decision.after().partitionOf(was.range().first());
             if (is.id() == was.id()
                     && !is.owner().equals(was.owner())
-                    && !was.owner().equals(Incarnation.NONE)) {
+                    && !was.owner().equals(Incarnation.NONE)
+                    && !(table.isLive(was.owner()) && decision.commit().who().equals(Policy.NAME))) {
                 assertThat(closedLogs.contains(was.owner().logId()))
                         .as("%s's log is closed before its failover", was.owner())
                         .isTrue();

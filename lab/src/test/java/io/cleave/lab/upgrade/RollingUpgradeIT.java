@@ -43,6 +43,7 @@ class RollingUpgradeIT {
         cluster = LocalCluster.start(
                 folder.resolve("cluster"),
                 ClusterSpec.ofNodes(4)
+                        .withRelief(true)
                         .withMachines(4)
                         .withStoreMembers(1)
                         .withCoordinators(2)

@@ -27,7 +27,6 @@ import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Retention;
 import io.cleave.core.topic.TopicMemory;
 import io.cleave.server.config.Config;
-import io.cleave.server.config.Continuing;
 import io.cleave.server.config.Setting;
 import io.cleave.server.context.ProcessContext;
 import io.cleave.server.kafka.KafkaFront;
@@ -127,11 +126,11 @@ public final class NodeRole implements Monitored, AutoCloseable {
                 new KafkaBatchFormat());
         NodeSettings settings = NodeSettings.of(config.duration(Setting.LOG_LINGER), Retention.DEFAULT.grain())
                 .withMemory(TopicMemory.ofHeap(Runtime.getRuntime().maxMemory()))
-                .continuingLogs(Continuing.IS_ON)
                 .withRelayAbove(relayAbove(config))
                 .withRelayBytes(Limits.ofThisMachine(config.flag(Setting.SMALL)).relayedRequestBytes());
         node = new Node(info, settings, environment);
         logs.showDiskTo(node.stages());
+        node.stages().watchCpu(new ProcessCpu()::busyPercent);
         monitor = new NodeMonitor(node, gate);
         endOffsets = new EndOffsets(thread, process.peers(), process.tables()::current);
         groupLag = new GroupLagMonitor(
@@ -205,7 +204,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
     private static void warmUp() {
         try {
             new MachineCpu().awaitSpare(MAX_WARMUP_DELAY);
-            Invariant.check(JitWarmup.play(Continuing.IS_ON), "the warm-up's split lost an append");
+            Invariant.check(JitWarmup.play(), "the warm-up's split lost an append");
         } catch (InterruptedException closing) {
             Thread.currentThread().interrupt();
         }
@@ -223,6 +222,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
                     "stops without handing over: no lease holder answers, too few nodes stay, or {} ran out",
                     Setting.STOP_TIMEOUT.key());
         }
+        front.finishWithClients();
     }
 
     public boolean diskHangs() {

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -46,6 +47,9 @@ public final class Rebalancer {
 
     private static final double BUSY_SHARE = 0.8;
 
+    /** A partition with so many times the mean node's load is moved only to relieve its owner. */
+    private static final int HOT_TIMES_THE_MEAN = 2;
+
     private static final int TOPICS_PER_SECOND = 20_000;
     private static final int MAX_DRAINS_AT_ONCE = 16;
     private static final int MAX_AT_ONCE = 32;
@@ -53,6 +57,7 @@ public final class Rebalancer {
             new Split.Terms(TOPICS_PER_SECOND, false, Split.Terms.NO_NEIGHBOUR, Split.REBALANCER, "");
 
     final OverloadedNodes overloaded;
+    private final CoordinatorSettings settings;
     private final Drains drains;
     private final long fillAfterMs;
     private final TermClock time;
@@ -66,6 +71,9 @@ public final class Rebalancer {
     /** The nodes that are to share the load. */
     private List<Member> sharing = List.of();
 
+    /** Those of them that are given nothing, because they have lately been slow. */
+    private Set<Incarnation> unsteady = Set.of();
+
     private int share;
     private long lookedAt;
     private long filledAt;
@@ -77,6 +85,7 @@ public final class Rebalancer {
     public Rebalancer(
             CoordinatorSettings settings, TermClock time, FailureDetector failureDetector, PartitionLoads loads) {
         this.fillAfterMs = FILL_AFTER_TIMEOUTS * settings.nodeTimeout().toMillis();
+        this.settings = settings;
         this.time = time;
         this.failureDetector = failureDetector;
         this.loads = loads;
@@ -96,6 +105,13 @@ public final class Rebalancer {
                 .toList();
         List<Incarnation> destinations =
                 sharing.stream().map(Member::incarnation).toList();
+        Placement placement = new Placement(index, failureDetector, loads);
+        unsteady = settings.relievesIn(index.table())
+                ? sharing.stream()
+                        .filter(placement::isUnsteady)
+                        .map(Member::incarnation)
+                        .collect(Collectors.toSet())
+                : Set.of();
         share = index.table().partitions().size() / Math.max(1, destinations.size());
         machinesAreBusy = destinations.stream()
                         .mapToDouble(failureDetector::machineBusyOf)
@@ -200,7 +216,7 @@ public final class Rebalancer {
 
     /** The retiring nodes that can't be emptied for lack of memory, and the slow machines, in plain words. */
     public List<String> waitingFor(TableIndex index) {
-        return Stream.concat(drains.waitingFor(index).stream(), failureDetector.slowMachines.describe().stream())
+        return Stream.concat(drains.waitingFor(index).stream(), failureDetector.emptiedMachines.describe().stream())
                 .toList();
     }
 
@@ -210,7 +226,12 @@ public final class Rebalancer {
                 .filter(node -> failureDetector.isFit(node.incarnation()) && !failureDetector.isRetiring(node))
                 .toList();
         MovePlanner planner = new MovePlanner(
-                fit, evenness, index, new Placement(index, failureDetector, loads), loads, overloaded::mayMove);
+                fit,
+                evenness,
+                index,
+                new Placement(index, failureDetector, loads),
+                loads,
+                partition -> mayMove(partition, index.table()));
         List<Move> moves = new ArrayList<>();
         for (Member to :
                 planner.free().filter(node -> wantsFilling(node, index)).toList()) {
@@ -259,11 +280,21 @@ public final class Rebalancer {
     private boolean wantsFilling(Member node, TableIndex index) {
         return filling.contains(node.incarnation())
                 && !full.containsKey(node.incarnation())
+                && !unsteady.contains(node.incarnation())
                 && MovePlanner.count(node, index) < share;
     }
 
     private boolean mayTake(Incarnation node, Table table) {
-        return failureDetector.writableForMs(node) >= fillAfterMs && !wasEmptiedOnPurpose(node, table);
+        return failureDetector.writableForMs(node) >= fillAfterMs
+                && !wasEmptiedOnPurpose(node, table)
+                && !unsteady.contains(node);
+    }
+
+    private boolean mayMove(Partition partition, Table table) {
+        double hot = Math.max(
+                (double) Troubles.TIMES_THE_LEAST_TO_FILL * settings.relieveAbove(),
+                HOT_TIMES_THE_MEAN * meanAppends());
+        return overloaded.mayMove(partition) && !(settings.relievesIn(table) && loads.rateOf(partition) > hot);
     }
 
     private void open(List<Move> moves, String why, CommitDraft draft, Table table) {
@@ -296,6 +327,7 @@ public final class Rebalancer {
     private static boolean wasEmptiedOnPurpose(Incarnation incarnation, Table table) {
         return table.splits().stream()
                 .anyMatch(split -> split.kind() == Split.Kind.MOVE
+                        && !split.isPolicys()
                         && split.source().equals(incarnation)
                         && split.phase() != Phase.ABORTED
                         && !table.pastOrders().anyAfter(split, PastOrders.drainOf(incarnation.node())));

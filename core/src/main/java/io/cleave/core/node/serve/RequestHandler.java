@@ -198,6 +198,21 @@ public final class RequestHandler {
         return state.log.isBehind() || isStalled();
     }
 
+    /** Until when the log's next write is put off, so that an append which comes earlier would only join it. */
+    public long gathersUntilNanos() {
+        return state.log.gathersUntilNanos();
+    }
+
+    /** When the newest durable write began, at which moment the log was unfenced. */
+    public long provedOwnerAtNanos() {
+        return state.log.hasTakenAWrite() ? state.log.lastDurableNanos() - state.log.lastWriteNanos() : Long.MIN_VALUE;
+    }
+
+    /** For appends that are about to come in requests of their own. It changes nothing but the CPU's cache. */
+    public void prefetch(List<Append> appends) {
+        state.topics.prefetch(appends);
+    }
+
     public Crowding crowding() {
         return waiting.crowding(nowNanos);
     }
@@ -237,6 +252,13 @@ public final class RequestHandler {
     public void afterConfirmation(long askedAtNanos, Runnable confirmed, Runnable deposed) {
         state.log.confirmAfter(askedAtNanos);
         state.log.hurry();
+        state.log.afterDurable(confirmed, deposed);
+    }
+
+    /** The same, but it shares a write with further appends if the log would wait for those. */
+    public void afterAppend(long askedAtNanos, int records, Runnable confirmed, Runnable deposed) {
+        state.log.confirmAfter(askedAtNanos);
+        state.log.appendsWait(records);
         state.log.afterDurable(confirmed, deposed);
     }
 
