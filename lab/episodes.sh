@@ -16,6 +16,7 @@
 #   heirs-restart  everything is killed at that time  heirs-drain  as heirs, before and after a drained disk is emptied
 #   hot      one range of the ballast gets hot        chase    its owners lose most of their CPU in turn, and then heirs
 #   slow-source    its owner loses most of its CPU while a split of it is held or paced
+#   restrained     so it does while the partition is pinned or the policy is off, and the lease holder is struck
 # Only for seeds from 100 up, which have zones:
 #   zone     one is paused, cut off or loses disks    two-zones  one is killed or paused until a second is killed
 # Only for feed:

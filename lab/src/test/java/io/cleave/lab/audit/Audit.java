@@ -76,6 +76,7 @@ public final class Audit {
                 .withMachines(5)
                 .withCoordinators(2)
                 .withPartitions(5)
+                .withRelief(true)
                 .withEngine(engine)
                 .with(Setting.RETENTION, retention.toSeconds() + "s")
                 .with(Setting.REPAIR_DELAY, "3s")

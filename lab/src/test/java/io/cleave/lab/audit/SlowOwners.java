@@ -1,10 +1,12 @@
 package io.cleave.lab.audit;
 
 import io.cleave.core.table.Phase;
+import io.cleave.core.table.Policy;
 import io.cleave.lab.cluster.ServerProcess;
 import io.cleave.lab.os.Threads;
 import io.cleave.server.admin.api.AdminClient;
 import io.cleave.server.admin.api.PartitionView;
+import io.cleave.server.admin.api.PolicyOrder;
 import io.cleave.server.admin.api.SplitOrder;
 import io.cleave.server.admin.api.SplitView;
 import java.time.Duration;
@@ -61,9 +63,41 @@ final class SlowOwners {
         stage.injector.await("split %d is let go".formatted(id), () -> letGo(id, held));
     }
 
+    /** The hot partition is pinned, or the policy is off, and a new lease holder must know that too. */
+    void slowAnOwnerThatMustKeepIt() {
+        boolean pins = stage.random.nextBoolean();
+        PartitionView hot = hotPartition();
+        if (pins) {
+            admin.pin(hot.id(), true);
+        } else {
+            admin.setPolicy(PolicyOrder.OFF);
+        }
+        stage.evidence.tell(pins ? "partition %d is pinned".formatted(hot.id()) : "the policy is off");
+        List<Long> earlier = admin.splits().stream().map(SplitView::id).toList();
+        slowTheOwner();
+        stage.injector.strike(stage.injector.leaseHolder());
+        Workers.rest(4000);
+        stage.injector.undoFaults();
+        slowTheOwner();
+        stage.injector.await("the policy is as before", () -> {
+            admin.splits().stream()
+                    .filter(split -> !earlier.contains(split.id()))
+                    .filter(split -> pins
+                            ? split.parent() == hot.id()
+                            : split.requestedBy().equals(Policy.NAME))
+                    .forEach(split -> stage.evidence.complain("changed against an operator's order: " + split));
+            admin.policy().pinned().forEach(partition -> admin.pin(partition, false));
+            return admin.setPolicy(new PolicyOrder(0, null, null, null, null, true))
+                    .enabled();
+        });
+    }
+
     private boolean letGo(long id, boolean held) {
         SplitView split = admin.split(id);
         stage.evidence.tell("  split %d is at %s, on node-%d".formatted(id, split.phase(), split.source()));
+        if (split.phase() == Phase.ABORTED || (held && !released && !split.held())) {
+            stage.evidence.tell("  it didn't last: " + split);
+        }
         if (held && !released && split.cutoverAtMs() > 0) {
             stage.evidence.complain("held split cut over: " + split);
         }

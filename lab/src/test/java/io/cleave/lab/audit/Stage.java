@@ -126,6 +126,7 @@ final class Stage {
                 .withMachines(9)
                 .withCoordinators(zoned ? 3 : 2)
                 .withPartitions(5)
+                .withRelief(true)
                 .with(Setting.RETENTION, RETENTION.toSeconds() + "s")
                 .with(Setting.REPAIR_DELAY, "3s")
                 .with(Setting.LEASE, zoned ? "5s" : "3s")
@@ -186,6 +187,7 @@ final class Stage {
         SlowOwners slow = new SlowOwners(this);
         addFault("chase", slow::chase);
         addFault("slow-source", slow::slowTheSourceOfASplit);
+        addFault("restrained", () -> operator.standBackFor(slow::slowAnOwnerThatMustKeepIt));
         ZoneFaults zones = new ZoneFaults(this);
         addFault("zone", zones::loseOne);
         addFault("two-zones", zones::loseTwo);
