@@ -42,6 +42,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A move of the controller shows to librdkafka's admin clients that never delete](bugs/gateway-closes-admins-that-never-delete.md) | open |
 | [An admin client failed after another one with the same id had touched the topic](bugs/same-id-admin-refused.md) | partly fixed |
 | [librdkafka's transactions can fail although they have time left](bugs/rdkafka-transactions-fail-under-faults.md) | open |
+| [Java's producer keeps repeating a batch of a transaction that has timed out](bugs/timed-out-producer-spins.md) | open |
 | [A secure server that can't check a token yet ends a kafkajs consumer for good](bugs/starting-node-ends-kafkajs.md) | partly fixed |
 | [Clients of one token can keep each other's large requests waiting](bugs/clients-of-one-token-share-memory.md) | partly fixed |
 | [librdkafka dropped an unlisted topic that it had named](bugs/named-unlisted-topic-is-dropped.md) | partly fixed |

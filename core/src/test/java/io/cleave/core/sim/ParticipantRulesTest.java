@@ -10,6 +10,7 @@ import io.cleave.core.group.GroupError;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.group.GroupResponse;
 import io.cleave.core.group.OffsetKey;
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.protocol.Transacted;
 import io.cleave.core.ring.GroupIds;
@@ -151,6 +152,26 @@ class ParticipantRulesTest {
             assertThat(script.view())
                     .extracting(TopicView::stable, TopicView::end)
                     .containsExactly(2L, 4L);
+        });
+    }
+
+    /** Java's producer repeats a batch that gets UNKNOWN_PRODUCER_ID until its delivery timeout. */
+    @Test
+    void aRetryFromATransactionThatHasTimedOutIsFenced() {
+        Scenario.idle(s -> {
+            Script script = new Script(s);
+            List<Outcome> unheard = script.append(NEW_PROTOCOL, 0, 0);
+            Packet question = script.nextQuestion();
+            script.grant(question, 1);
+            script.end(question, 1);
+
+            List<Outcome> retry = script.append(NEW_PROTOCOL, 0, 0);
+            s.await("the retry is answered", () -> !retry.isEmpty());
+
+            assertThat(unheard).containsExactly(Outcome.OK);
+            assertThat(retry).doesNotContain(Outcome.OK);
+            KnownBug.stillShows(
+                    "timed-out-producer-spins", () -> assertThat(retry).containsExactly(Outcome.STALE_PRODUCER));
         });
     }
 
