@@ -70,3 +70,33 @@ The first five weren't played again on the commit that had their bugs.
 | `huge-record-wedges-feed` | Clean. The feed went on after each kill. |
 | `new-epoch-starts-early-reclaim` | Clean, with no correction. The reclaim age stayed at the retention. |
 | `cached-rot-never-repaired` | Clean on dd0c27e. On f111fd14 it couldn't be played, in two tries: the reader got the right records, and the node didn't notice the rot within 20 s. Its control, which drops the page cache, was noticed and repaired in a second. So that read now probably comes from the cache, and such rot waits for the scrubber. The script needs another way to make the node look. |
+
+## Serving before rewriting, and relief
+
+Both were to become the default. The checks are the audit's own, with new episodes that `lab/episodes.sh` lists. `ballast` adds 150,000 topics with one writer, and `sluggish` makes every sync 120 ms slower,
+so that a new owner rewrites for a second or more. `heirs` then strikes up to four owners in a row in that time, by a kill, SIGTERM, a pause or a cut, and `heirs-restart` kills everything up to three times.
+The machine was shared, at loads of 50 to 200, so no wait here is a measurement of speed.
+
+**The first aim was too early.** A build whose heirs ignored continuing logs passed a short run. Its owners had been struck within 0.3 s, before anything that they wrote was durable, and so had acknowledged nothing.
+With two strikes of three put off to between 0.45 and 0.9 s, the same short run lost 99 records and broke eight kinds of rule. Runs with the early aim also had strikes at 0.5 s, but they prove less than their counts suggest.
+
+| build | audit and seed | episodes | aim | continuing logs applied | result |
+| --- | --- | --- | --- | ---: | --- |
+| f905b61c2 with the switch | `Audit` 2003 and 2002 | its own | none | 0 | Passed. The second had a short retention, and one record left to read back. |
+| the same | kept 1 | `strike,restore,faults,damage,restart,move` | none | 0 | Unfinished. It waited for an expiry that its own backup held back, as documented. A restore now gives that backup up. |
+| the same | kept 2 | `keep,ballast,sluggish,heirs,heirs,heirs-restart,heirs-restore,heirs` | early | 46 | Passed, with the backup given up by hand. |
+| the same | kept 102, with zones | `ballast,sluggish,heirs,heirs-drain,damage,heirs-restart,power,heirs,full` | early | 26 | Passed. |
+| the same | family 5 and 8 | `heirs`, `heirs-drain`, `heirs-restart`; and a hot range with slowed owners | early | 8 | Passed. |
+| the same | feed 7 | `ballast,sluggish,heirs,lag,heirs-restart,keep,restore,heirs` | early | 25 | No record was wrong. It failed because a move that had ended just after the backup was open again after the restore. That rule was wrong, and now goes back to the last look before the backup. |
+| the same | transactions 4 | `ballast,sluggish,heirs,heirs,heirs-restart,faults` | early | 16 | No record was wrong. It failed for [one transaction of librdkafka's](bugs/rdkafka-transactions-fail-under-faults.md), and [a Java producer hung](bugs/timed-out-producer-spins.md). |
+| with pulls, and relief | kept 5 | `ballast,sluggish,heirs,heirs,heirs-restart,heirs-drain,heirs` | early | 48 | Passed. |
+| the same | transactions 7 | `ballast,sluggish,heirs,heirs,faults` | early | 2 or more | No record was wrong. It failed for two of librdkafka's known aborts, and for a transaction that timed out as its client was finishing. |
+| the same | family 8 | `ballast,hot,chase,slow-source,sluggish,heirs,slow-source,heirs-restart` | early | 4 | Passed, with nine changes by the policy. But both paced splits were cut over at once, since a destination that followed the source's log had counted no topics yet. |
+| the same | family 11 | `ballast,hot,restrained,slow-source,sluggish,heirs,heirs,restrained` | later | not counted | Passed. A pinned partition stayed, and so did one with the policy off, also under a new lease holder. |
+
+`heir-loses`, in [the patch](patches/independent-checks.patch), empties three disks of seven while the new owner is rewriting, and accepts their loss. It took those of the source's log with the new owner alive, the same with everything killed, and those of the new owner's log.
+Each time the cluster served again, no record had moved, and nothing that was acknowledged afterwards was lost to a kill or a full restart. Every earlier record of which a disk still had the bytes was readable: 24, 12 and 3,404.
+A fourth round, with two new owners in a row, served again too, but the script ran out of time while it read.
+
+`moves` passed on f905b61c2 with the switch, under kills of heirs. With `old=` it upgraded four nodes from dd0c27e, and four from f905b61c2, to the build with pulls and relief. It now plays two faults after each node's upgrade.
+Through 92 and 130 ring changes, and more faults at level 8, no acknowledged record was lost or misplaced, idempotent producers were exact, and no group skipped.

@@ -153,3 +153,14 @@ A model that wrote none of these changes read each beside the test that it repla
 | `CrowdedTopicIT` | A new case runs at level 6 only. | It replaces nothing, but says nothing of later levels. |
 | `ci/consumer-group.yaml` | Its traffic went from 14 s to 30 s. | It was weaker, since its floor of 100 checked commits stayed. The floor is now 215, and two runs had 2,700 and 3,000. |
 | `GatheringTest` | A part that strikes seconds late is a failure of its own kind, and no longer "never fired". | As strict. `ReportTest` demands exit code 1 for it. |
+| `ConstantMovesIT`, `DirectProducer` | Partitions move in chains and straight back, and a return excuses only producers with timestamps of their own. | Stricter. For those producers the excuse now covers both directions of a return. |
+| `MachineHealthTest`, and the paced split and the full owner in `SheddingTest` | They follow relief's new rules. | As strict or stricter. |
+| `SheddingTest`, the recorded machines | The bound on ring versions went from 12 to two a second, which is 330 and 360. | Much looser, since machines are now emptied too. The bound on splits and moves of the hot range is the same. |
+| `SheddingTest`, a partition that slows each owner | It must be divided, and no longer into exactly four. | Looser. The bound on changes is the same. |
+| `TableAudit`, `ScriptedCluster` | The policy may pass a split's parent on from a living owner. | As strict for all else. The simulation demands that such a partition was settled. |
+| `ProducerMemoryTest`, and the tests with real processes | They run with relief off. | The same assertions as before, but they no longer run the defaults. The audits do. |
+| `SimulationTest` | The 2,000 seeds with continuations gave way to the 10,000 ordinary ones, 1,000 with slow rewrites and 300 that begin at level 6. | Stricter. |
+| `HandoverRulesTest`, `FoundBySimulationTest`, `SlowCopyTest`, `GarbledSplitFuzzTest`, `LatencyTest` | They force a pull where they test one. | As strict. |
+| `PriorArtTest`, a deletion or a death at each step | Most steps now go by the log, and only those with chunks by a pull. | Narrower for a pull's later passes. |
+| `HeadStartTest`, `SplitLifeTest` | A destination's heir no longer resumes a staged copy. | Narrower by design, since nothing is staged. |
+| `AppendCostIT` | Two budgets are lower. | Stricter. |
