@@ -65,7 +65,7 @@ class WaitingFamilyTest {
 
     @Test
     void manyCarriersThatWaitForPromisesDelayNoOtherHoweverOftenTheirProducersRetry() {
-        Scenario.idle(s -> {
+        Scenario.idle(Crowd.STAYS, s -> {
             Crowd crowd = new Crowd(s);
             lose(s, Carried.Errands.class, crowd.far);
             crowd.write();
@@ -87,7 +87,7 @@ class WaitingFamilyTest {
 
     @Test
     void norDoThoseWithStoredBatchesWhichTheyReadBackAndDeliverOnce() {
-        Scenario.idle(s -> {
+        Scenario.idle(Crowd.STAYS, s -> {
             Crowd crowd = new Crowd(s);
             loseAllButPromises(s, crowd.far);
             crowd.write();
@@ -132,6 +132,9 @@ class WaitingFamilyTest {
 
     /** So many carriers with one large batch each that their parts would take all of their owner's memory for that. */
     private static final class Crowd {
+        /** The crowd is heavy, and relief would move it off the one owner that is being watched. */
+        static final ClusterShape STAYS = ClusterShape.plain().relievingAbove(0);
+
         private static final int RECORDS = 80_000;
 
         final NodeHost owner;
