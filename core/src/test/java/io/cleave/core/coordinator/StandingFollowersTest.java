@@ -60,6 +60,22 @@ class StandingFollowersTest {
     }
 
     @Test
+    void aNodesFollowersAreOnThreeMachinesEvenIfOneMachineIsIdle() {
+        List<ScriptedCluster.Actor> founders = IntStream.range(0, 20)
+                .mapToObj(id -> new ScriptedCluster.Actor(id, Address.ANY_DISK, "m" + id % 5))
+                .toList();
+        ScriptedCluster stage =
+                new ScriptedCluster(founders, 20, FormatLevel.newest(), (int) (2 * ScriptedCluster.TOPICS));
+        long busy = stage.ownedBy(0).get(0).id();
+        stage.growth.put(busy, 4L);
+        stage.heatOf = each -> each.id() == busy ? 40_000 : each.owner().node() % 5 == 1 ? 0 : 500;
+        stage.run(20_000);
+
+        assertThat(followersOf(stage, 0).stream().map(node -> node % 5).distinct())
+                .hasSize(3);
+    }
+
+    @Test
     void aNodeBeginsToFollowOnlyOnceItHasWorkedOffItsBacklog() {
         ScriptedCluster stage = clusterOf(2);
         int writer = stage.partition(0).owner().node();

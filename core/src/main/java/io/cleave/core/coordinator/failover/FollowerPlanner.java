@@ -64,6 +64,16 @@ public final class FollowerPlanner {
             return writer;
         }
 
+        /** With one that follows the writer already. The pieces of a split would then be slow together. */
+        boolean sharesAMachine(Member candidate, Incarnation writer) {
+            return writers.entrySet().stream()
+                    .anyMatch(each -> each.getValue().equals(writer)
+                            && each.getKey()
+                                    .info()
+                                    .machine()
+                                    .equals(candidate.info().machine()));
+        }
+
         int countOf(Incarnation writer) {
             return counts.getOrDefault(writer, 0);
         }
@@ -141,7 +151,7 @@ public final class FollowerPlanner {
             if (followers.countOf(writer) < MOST_FOLLOWERS && isBusy(writer, 1, index) && isLarge(writer, 1, index)) {
                 free.stream()
                         .filter(member -> isQuiet(member, writer, index) && suits(member, writer, index, placement))
-                        .findFirst()
+                        .min(Comparator.comparing(member -> followers.sharesAMachine(member, writer)))
                         .ifPresent(member -> assign(member, writer, free, followers, index));
             }
         }
@@ -158,7 +168,7 @@ public final class FollowerPlanner {
                         .filter(member -> !placement.isUnsteady(member)
                                 && isQuiet(member, writer, index)
                                 && suits(member, writer, index, placement))
-                        .findFirst();
+                        .min(Comparator.comparing(member -> followers.sharesAMachine(member, writer)));
                 if (steady.isPresent()) {
                     followers.remove(slow);
                     network.send(slow.info().peer(), Control.Follow.NOBODY);
