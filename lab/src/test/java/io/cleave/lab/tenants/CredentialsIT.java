@@ -78,7 +78,10 @@ class CredentialsIT {
                 "with an expiry",
                 provider.token("billing", Duration.ofSeconds(-2)),
                 "has expired",
-                provider.token(claims -> claims.setNotBefore(NumericDate.fromSeconds(1L << 33))),
+                provider.token(claims -> {
+                    claims.setNotBefore(NumericDate.fromSeconds(1L << 33));
+                    claims.setExpirationTime(NumericDate.fromSeconds((1L << 33) + 60));
+                }),
                 "valid yet",
                 provider.token(claims -> claims.unsetClaim("sub")),
                 "no claim sub",
