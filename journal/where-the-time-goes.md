@@ -6,6 +6,50 @@ This file gets a table for the main job at full size before each round of speed 
 
 **The question.** Relief now leaves a starting cluster alone and empties slow machines, quiet writers are read together, and the compilers have other settings. What do the worst second, the servers' cores and the restart come to, beside dd0c27e on the same machines?
 
+The runs followed each other on one set of machines, on 2027-01-10, in the order of the columns, and each kept every promise. The hosts kept back 68 to 74 of the 548 cores. A bare round trip took 4.6 ms, and over 18 ms a tenth of the time.
+The third run had the emptying of slow machines taken out, to see what that is worth. The window is the split and the 30 s after it.
+
+| `kestrel.yaml` | limit | c7743bb | dd0c27e | c7743bb, no emptying |
+| --- | ---: | ---: | ---: | ---: |
+| **worst second's p99 in the window, ms** | the target is 100 | **2,114** | **406** | **1,991** |
+| the same without the load machines that were slow in that second | | 165 | not measured | 187 |
+| worst second's p99 in the whole run, ms | | 2,114 | 1,860 | 4,129 |
+| hot appends before the split: typical and p99, ms | 10 | 25 and 73 | 36 and 354 | 22 and 130 |
+| hot appends after it | 10 | 20 and 126 | 34 and 408 | 21 and 141 |
+| all appends' p99, ms | | 183 | 385 | 219 |
+| the longest wait, s | | 3.4 | 3.2 | 9.4 |
+| the split from its command, s | 0.15 | 1.2 | 1.1 | 2.6 |
+| the servers' cores | 19 | 103 | 115 | 99 |
+| moves | | 1,673 | 10 | 61 |
+| healthy nodes evicted during the traffic | 0 | 0 | 0 | 9 |
+
+**By the headline figure, both new runs were worse than dd0c27e's.** Its hot machine stayed well this time, and its two bad spells fell outside the window. By every figure over many seconds they were better: the hot topics' p99 fell to a third.
+
+Of the first run's cores, the port took 24, the nodes' threads 22, bookies 17, compilers 10, readers' requests 7 and peers 6. Tunnels and the kernel took 96, and 233 were idle. Its split had its intent after 0.33 s and its cutover after 0.40.
+Half of the clients had the new ring after 0.56 s, 90% after 0.65 and the last after 3.6.
+
+**Why the last were last.**
+
+- **Every second over 200 ms came from one or two load machines that their hosts starved.** Each sends 2.7% of the appends, so one decides the p99. Their appends to all owners took 0.5 to 1.4 s on the wire.
+  The client made that up to 3.5 s for the hot topics, by giving its relays up after 600 ms, reconnecting and narrowing its window.
+- Without them, four or five seconds of 32 were over 100 ms. Most followed the split, whose destination was on a machine that then turned slow. All three followers, from which destinations come, were on one or two machines.
+- Emptying slow machines spared the evictions and the longest waits, but made five to nine ring versions a second for the whole run. It needs a budget.
+
+**`kestrel-four-failures.yaml`** ran last, without emptying. It missed `recovery_s`, since the p99 never stayed low for five seconds, and `topics_copied_twice`, with 17,408.
+
+| seconds until | half | 90% | the last |
+| --- | ---: | ---: | ---: |
+| the frozen machine's nodes are evicted | 0.49 | 0.49 | 0.49 |
+| their heirs are committed | 0.87 | 0.93 | 0.93 |
+| their partitions are adopted | 1.3 | 1.8 | 2.2 |
+| a restarted process has started | 5.3 | 7.8 | 24 |
+| it has joined | 10.9 | 12.6 | 26 |
+| it has replayed its log | 13.4 | 18.6 | 37 |
+| it serves | 17.8 | 22.5 | 38 |
+
+The freeze's worst second had a p99 of 4.0 s. The hot partition's follower served after 1.45 s, and then had the whole backlog to itself, because the partition was in a paced split.
+After the restart the longest wait was 45 s, and the p99 was back at about 100 ms after 44 s, where dd0c27e had needed 75 on other machines. Five healthy nodes were evicted in the run.
+
 ## f905b61, with the new hand-over and the first shedding switched on
 
 **The question.** One machine can't show what hosts that are slow by turns do to 400 nodes, nor a restart's 400,000 reconnections. So, before the two become the default: what is left of the 13.6 s, of the freeze's 8.3 s and of the restart's 75 s,
@@ -16,7 +60,7 @@ A bare round trip took 6.6 ms, and over 29 ms a tenth of the time. Tunnels and t
 
 | `kestrel.yaml` | limit | measured |
 | --- | ---: | ---: |
-| **worst second's p99 from the split's command on, ms** | the target is 100 | **416** |
+| **worst second's p99 in the window, ms** | the target is 100 | **416** |
 | the same before it, ms | | 967 |
 | a hot append: typical and slowest 1%, ms | 14 | 22 and 319 |
 | another append: typical and slowest 1%, ms | 14 | 24 and 489 |
@@ -25,7 +69,7 @@ A bare round trip took 6.6 ms, and over 29 ms a tenth of the time. Tunnels and t
 
 Cleave had divided the hot range by itself in the warm-up, so the operator's split was of a quarter. Of the servers' cores, the port took 41, the nodes' threads 25, bookies 18, readers' requests 14 and compilers 8. Another 194 were idle.
 
-**Why the last were last.** From the command on, 2.5% of the hot appends waited over 100 ms, and 61 of the 75 seconds missed the target.
+**Why the last were last.** From the command to the end of the traffic, 2.5% of the hot appends waited over 100 ms, and 61 of the 75 seconds missed the target.
 
 - **Three load machines sent 76% of those appends.** Their own hosts starved them, so that their appends to every owner were late. We count a load machine as slow in a second if over 5% of its ordinary appends to the quicker half of the servers took over 100 ms.
   That was so in 5.8% of the machine-seconds. One of 37 is 2.7% of the appends, which is enough to decide a p99.
