@@ -128,7 +128,9 @@ public final class ChangeRecord {
      * @param maxEntries doesn't count those without a client, of which there are 19 at most
      */
     public void add(Entry entry, int maxEntries) {
-        if (entry.at() < clock) {
+        // The clock alone can be ahead for another reason: a source's goes on after its destination has copied the
+        // record.
+        if (entry.at() < clock && entries.stream().anyMatch(earlier -> earlier.at() > entry.at())) {
             // A replay has met a record that its owner began anew, after all of the last had expired.
             entries.clear();
         }

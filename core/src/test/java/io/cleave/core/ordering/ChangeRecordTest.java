@@ -78,6 +78,26 @@ class ChangeRecordTest {
     }
 
     @Test
+    void anHeirKeepsWhatASourceNotedThoughItsClockRanOnAfterTheCopy() {
+        ClientConnection held = connect(1);
+        note(connect(1), TRIM);
+        ByteWriter copy = new ByteWriter(0);
+        record.writeTo(copy);
+        record.advance(adoptedAt, now += HOUR);
+        ByteWriter checkpoint = new ByteWriter(0);
+        record.writeTo(checkpoint);
+
+        record = ChangeRecord.read(new ByteReader(copy.toBytes()));
+        adoptedAt = now;
+        note(connect(2), TRIM);
+        Entry continued = record.entries().get(1);
+        record = ChangeRecord.read(new ByteReader(checkpoint.toBytes()));
+        record.add(continued, ChangeRecord.USUAL_ENTRIES);
+
+        assertThat(isLate(held)).isTrue();
+    }
+
+    @Test
     void aDroppedRecordCountsAgainstItsOwnClientsOtherConnectionsAlone() {
         long flooder = ClientConnection.clientKey(1, -1);
         ClientConnection busy = connect(flooder);
