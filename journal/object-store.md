@@ -36,4 +36,4 @@ It takes keys only from a file, so a machine's role needs something that refresh
 
 ## Measured
 
-OBJECTS
+`ObjectStoreIT` reads every record back from SeaweedFS after the disks have dropped their copies, and again after a lost disk and a restore. Bytes and requests have not been measured yet.

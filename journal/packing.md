@@ -54,7 +54,14 @@ The one new safeguard is that an archive is published only once its packs are du
 Those figures are before compression. By calculation they gave 4.9 to 5.0 on three disks for a lone record of 213 bytes, which missed the target. The excess was the eighth for late starts, the rounding of tiers, and Kafka's header of 61 bytes on each batch.
 So each block is now deflated if that saves a 32nd, and a pack goes once nobody needs it.
 
-MEASURED
+The simulator then keeps 1.16 in place of 1.24, still counted before compression. Three real nodes, with logs of 10 s and a retention of 450 s, took 2,000 records of 213 bytes a second for 45 s. That was once, before compression, and all that was read back was right.
+
+| layout | bytes on all disks for a byte of payload: without packs | in packs |
+| --- | ---: | ---: |
+| a plain topic | 12.9 | 3.73 |
+| a carrier, its members and a feed | not run; 26 to 79 above | 4.06 |
+
+The owners' logs come on top. They kept 7 MB for the plain topic and 59 MB for 9,000 members once the writing had stopped, which we take to be checkpoints.
 
 ## Choices on the server
 
@@ -77,7 +84,7 @@ MEASURED
 
 ## Where it stands
 
-Packs and the object store run on real servers, and are off (`Packing`). STANDING
+Packs and the object store run on real servers, and are off (`Packing`). `PackSimulationTest` failed in 6 of 1,000 new seeds, each when its last check shared a call that the bucket had been told to fail. Independent testing has run packs on disks once, through kills, moves and changes of retention, and found no fault.
 
 ## What comes next, in order
 
