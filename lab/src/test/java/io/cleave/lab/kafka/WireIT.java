@@ -2,6 +2,7 @@ package io.cleave.lab.kafka;
 
 import static io.cleave.lab.kafka.RawClient.onRing;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.primitives.Bytes;
 import io.cleave.client.CleaveClient;
@@ -234,7 +235,11 @@ class WireIT {
             stock.move("retried");
             int owner = stock.ownerOf("retried");
 
-            ProduceResponseData toStock = before.call(numbered(0), new ProduceResponseData());
+            // For up to 5 s it passes the retries on.
+            ProduceResponseData toStock = await().atMost(Stock.TIMEOUT)
+                    .until(
+                            () -> before.call(numbered(0), new ProduceResponseData()),
+                            answer -> RawClient.onlyAnswer(answer).errorCode() != Errors.NONE.code());
             assertThat(RawClient.onlyAnswer(toStock).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
             assertThat(RawClient.onlyAnswer(toStock).currentLeader().leaderId()).isEqualTo(owner);
             Ring fresh =
