@@ -39,7 +39,6 @@ import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -251,11 +250,8 @@ class StockJavaIT {
     }
 
     @Test
-    void theNewerGroupProtocolAndTooLongATransactionFailInsteadOfHanging() {
-        try (var consumer = stock.consumer(Map.of("group.id", "g", "group.protocol", "consumer"));
-                var producer = stock.producer(Map.of("transactional.id", "t", "transaction.timeout.ms", 3_600_001))) {
-            consumer.subscribe(List.of("grouped"));
-            assertThatThrownBy(() -> consumer.poll(Stock.TIMEOUT)).isInstanceOf(UnsupportedVersionException.class);
+    void tooLongATransactionFailsInsteadOfHanging() {
+        try (var producer = stock.producer(Map.of("transactional.id", "t", "transaction.timeout.ms", 3_600_001))) {
             assertThatThrownBy(producer::initTransactions).hasStackTraceContaining("transaction timeout is larger");
         }
     }

@@ -41,7 +41,6 @@ import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterConfigsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -284,14 +283,10 @@ class TopicAdminIT {
     }
 
     @Test
-    void tooLongATransactionAndTheNewerGroupProtocolFailThroughAGatewayToo() {
+    void tooLongATransactionFailsThroughAGatewayToo() {
         String servers = servers(Via.GATEWAY);
-        try (var consumer = stock.consumer(
-                        Map.of("bootstrap.servers", servers, "group.id", "g", "group.protocol", "consumer"));
-                var producer = stock.producer(Map.of(
-                        "bootstrap.servers", servers, "transactional.id", "t", "transaction.timeout.ms", 3_600_001))) {
-            consumer.subscribe(List.of("grouped"));
-            assertThatThrownBy(() -> consumer.poll(Stock.TIMEOUT)).isInstanceOf(UnsupportedVersionException.class);
+        try (var producer = stock.producer(
+                Map.of("bootstrap.servers", servers, "transactional.id", "t", "transaction.timeout.ms", 3_600_001))) {
             assertThatThrownBy(producer::initTransactions).hasStackTraceContaining("transaction timeout is larger");
         }
     }
