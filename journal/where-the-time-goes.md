@@ -2,6 +2,10 @@
 
 This file gets a table for the main job at full size before each round of speed work, and after each big change. The newest comes first.
 
+## With a budget of moves, and a client that keeps its relay
+
+**The question.** Machines are now ranked by their measured waits, followers lie on different machines, moves off slow ones have a budget, and a client whose nodes are all late keeps its relay. Does a starved load machine still cost seconds, and are the seconds after the split under 100 ms?
+
 ## c7743bb, with both as the default
 
 **The question.** Relief now leaves a starting cluster alone and empties slow machines, quiet writers are read together, and the compilers have other settings. What do the worst second, the servers' cores and the restart come to, beside dd0c27e on the same machines?
