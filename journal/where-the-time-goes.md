@@ -6,6 +6,39 @@ This file gets a table for the main job at full size before each round of speed 
 
 **The question.** Machines are now ranked by their measured waits, followers lie on different machines, moves off slow ones have a budget, and a client whose nodes are all late keeps its relay. Does a starved load machine still cost seconds, and are the seconds after the split under 100 ms?
 
+The build was a trial merge of those changes on top of fc94200, which also had the new sizing and the cache for live readers. The runs followed each other on a third set of machines, and each kept every promise.
+**This set was calmer,** with 45 and 33 cores withheld, and no load machine was starved as badly as before. So these runs don't show whether the client's change works. A bare round trip took 6 to 7 ms, and over 13 to 18 ms a tenth of the time.
+
+| `kestrel.yaml` | limit | the trial | dd0c27e | the trial again |
+| --- | ---: | ---: | ---: | ---: |
+| **worst second's p99 in the window, ms** | the target is 100 | **158** | **340** | **231** |
+| the same without the load machines that were slow in that second | | 155 | not measured | 229 |
+| seconds over 100 ms, of 32, with and without those | | 6 and 3 | | 24 and 6 |
+| worst second's p99 in the whole run, ms | | 257 | 1,016 | 338 |
+| hot appends after the split: typical and p99, ms | 13 to 15 | 37 and 89 | 30 and 138 | 36 and 124 |
+| all appends: typical and p99, ms | 13 to 15 | 27 and 141 | 25 and 410 | 25 and 121 |
+| the longest wait, s | the target is 1 | 1.02 | 12.1 | 0.88 |
+| the split from its command, s | 0.15 | 0.9 | 1.6 | 0.8 |
+| the servers' cores | 19 | 106 | 122 | 101 |
+| moves | | 294 | 0 | 280 |
+| healthy nodes evicted during the traffic | 0 | 0 | 0 | 0 |
+
+| the first run's split; seconds from the command until | half | 90% | the last |
+| --- | ---: | ---: | ---: |
+| the intent is committed | | | 0.32 |
+| the cutover is committed | | | 0.44 |
+| the child is adopted | | | 0.74 |
+| clients have the new ring | 0.62 | 1.2 | 46 |
+| nodes report it, through gossip that the workload delays | 2.9 | 4.1 | 4.7 |
+
+**Up to the 90%.** Of the servers' 106 cores, the port took 26, the nodes' threads 23, bookies 21, compilers 10, readers' requests 6 and peers 6. Tunnels and the kernel took 115, disks were waited for on 14, and 225 were idle.
+A typical hot append spent 21 of its 40 ms on the network, 10.5 in the log write, 3.3 in a relay and 2.2 in the owner's queue. That is four round trips' worth, where the limit has two, and the relay adds one. It is also 6 to 7 ms more than dd0c27e's, for a reason that we haven't found.
+
+**Why the last were last.** The slowest 1% of hot appends spent two thirds of their wait on the network. Apart from slow load machines, the bad seconds were those of the split itself and the next six, in which one piece's machine had 55 to 90% of the late appends.
+Five healthy nodes were evicted in the first run's warm-up, all on one machine.
+
+**What is in the way of 100 ms.** With a typical wait of 37 ms, and a round trip that takes three times as long a tenth of the time, an ordinary second's p99 is already 70 to 90 ms. The next gains are a hop less for hot appends, and pieces small enough to need no relay.
+
 ## c7743bb, with both as the default
 
 **The question.** Relief now leaves a starting cluster alone and empties slow machines, quiet writers are read together, and the compilers have other settings. What do the worst second, the servers' cores and the restart come to, beside dd0c27e on the same machines?
