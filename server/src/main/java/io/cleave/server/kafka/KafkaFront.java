@@ -82,6 +82,7 @@ import io.netty.util.concurrent.DefaultEventExecutorGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.EventExecutorGroup;
+import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Map;
@@ -274,6 +275,11 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     }
 
     @Override
+    public void appended(long hash, long life, long offset, int records, ByteBuffer batch) {
+        watches.appended(hash, life, offset, records, batch);
+    }
+
+    @Override
     public void durable(Map<PartitionRef, TopicStateResult> topics) {
         watches.durable(topics);
     }
@@ -285,6 +291,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
 
     @Override
     public void deposed() {
+
         senders.evicted(tables.get().ringVersion());
     }
 

@@ -10,6 +10,7 @@ import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.PartitionPage;
 import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.TopicStateResult;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -73,6 +74,9 @@ public interface Broker {
          * @return whether somebody wants to be shown the topic once this change is {@link #durable}
          */
         boolean changed(long hash);
+
+        /** Comes before {@link #changed}, for a batch that isn't durable yet. The buffer is lent for this call, and must stay as it is. */
+        default void appended(long hash, long life, long offset, int records, ByteBuffer batch) {}
 
         /**
          * How topics stood at the end of an entry that is now durable. Their records are safe to hand out. Their

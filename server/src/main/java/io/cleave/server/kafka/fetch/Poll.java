@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -194,7 +195,7 @@ final class Poll {
 
     private void measure(List<PollResult> trials) {
         FetchedBytes scratch = new FetchedBytes(ByteBufAllocator.DEFAULT);
-        var unused = new RecordReader(api.logs(), SystemClock.INSTANCE, thread, scratch, maxBytes)
+        var unused = new RecordReader(api.logs(), SystemClock.INSTANCE, thread, scratch, reservedBytes)
                 .read(trials)
                 .whenComplete(Bugs.guarded((read, failure) -> thread.execute(() -> {
                     scratch.close();
@@ -209,11 +210,15 @@ final class Poll {
     }
 
     private void reserveThen(Runnable reading) {
-        reservedBytes = maxBytes;
+        // A fetch that names thousands of partitions would otherwise spend most of its turns on their names.
+        reservedBytes = api.responses().isMostlyFree()
+                ? maxBytes
+                : (int) Math.min(
+                        maxBytes, Math.max(8L * request.size(), appetite.bytesWhenShort(request.arrivedAtNanos())));
         long expectedBytes =
                 findings.values().stream().mapToLong(PollResult::backlogBytes).sum();
         pool = request.memory().forRecords(api.responses(), expectedBytes);
-        if (pool.take(maxBytes, () -> thread.execute(reading))) {
+        if (pool.take(reservedBytes, () -> thread.execute(reading))) {
             reading.run();
         }
     }
@@ -295,32 +300,52 @@ final class Poll {
 
     private void readReserved(List<PollResult> backlogs, long startNanos) {
         int adoptedBytes = PollResult.bytesOf(backlogs);
-        if (adoptedBytes == 0 && hopedBytes > maxBytes && pool.isMostlyFree() && pool.tryTake(hopedBytes - maxBytes)) {
+        if (adoptedBytes == 0
+                && hopedBytes > maxBytes
+                && pool.isMostlyFree()
+                && pool.tryTake(hopedBytes - reservedBytes)) {
             reservedBytes = hopedBytes;
         }
         int limitBytes = Math.min(askedBytes, adoptedBytes + reservedBytes);
-        var unused = new RecordReader(api.logs(), SystemClock.INSTANCE, thread, fetched, limitBytes)
-                .read(backlogs)
-                .whenComplete(Bugs.guarded((read, failure) -> guarded(() -> {
-                    if (failure != null) {
-                        throw new CompletionException(failure);
-                    }
-                    long now = System.nanoTime();
-                    RequestMetrics.READS.recordShared(now - startNanos);
-                    appetite.answered(Appetite.isQuick(now - startNanos) ? PollResult.bytesOf(backlogs) : 0, now);
-                    send();
-                    release();
-                    if (session.id() == 0) {
-                        passedOver.note(backlogs);
-                    }
-                    // The rest of the next response is for topics that have news by then.
-                    ahead.answered(
-                            backlogs,
-                            request.arrivedAtNanos(),
-                            Math.min(hopedBytes, askedBytes - askedBytes / 8),
-                            pool);
-                    finish();
-                })));
+        CompletableFuture<Void> reading = takeRecent(backlogs, (limitBytes - adoptedBytes) / 2, startNanos)
+                ? CompletableFuture.completedFuture(null)
+                : new RecordReader(api.logs(), SystemClock.INSTANCE, thread, fetched, limitBytes).read(backlogs);
+        var unused = reading.whenComplete(Bugs.guarded((read, failure) -> guarded(() -> {
+            if (failure != null) {
+                throw new CompletionException(failure);
+            }
+            long now = System.nanoTime();
+            RequestMetrics.READS.recordShared(now - startNanos);
+            appetite.answered(Appetite.isQuick(now - startNanos) ? PollResult.bytesOf(backlogs) : 0, now);
+            send();
+            release();
+            if (session.id() == 0) {
+                passedOver.note(backlogs);
+            }
+            // The rest of the next response is for topics that have news by then.
+            ahead.answered(backlogs, request.arrivedAtNanos(), Math.min(hopedBytes, askedBytes - askedBytes / 8), pool);
+            finish();
+        })));
+    }
+
+    /** Returns whether that leaves nothing to read. Topics that are further behind keep the rest of the room. */
+    private boolean takeRecent(List<PollResult> backlogs, int roomBytes, long nowNanos) {
+        // Without a session the request's order decides who is served, and a starved topic must begin the response.
+        boolean mayTake = session.id() != 0;
+        for (int i = 0; mayTake && i < backlogs.size(); i++) {
+            mayTake = !backlogs.get(i).cursor().isStarved();
+        }
+        boolean tookAll = mayTake;
+        int left = roomBytes;
+        for (int i = 0; mayTake && i < backlogs.size(); i++) {
+            PollResult topic = backlogs.get(i);
+            if (!topic.hasAdopted()) {
+                topic.takeRecent(api.watches().recent, fetched, left, nowNanos);
+                left -= topic.bytes();
+                tookAll &= topic.hasAdopted();
+            }
+        }
+        return tookAll;
     }
 
     private void send() {

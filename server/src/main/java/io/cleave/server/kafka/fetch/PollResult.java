@@ -273,6 +273,21 @@ final class PollResult {
         nextOffset = first + count;
     }
 
+    /** Takes its whole backlog, if that is among the recent batches and fits the room. It is then read no further. */
+    void takeRecent(RecentBatches recent, FetchedBytes memory, int roomBytes, long nowNanos) {
+        if (view == null
+                || offset < view.deletedBefore()
+                || (view instanceof KeptView kept && offset < kept.tailStart())) {
+            return;
+        }
+        List<RecentBatches.Batch> found =
+                recent.between(cursor.hash(), view.life(), offset, end(), Math.min(roomBytes, maxBytes), nowNanos);
+        for (int i = 0; i < found.size(); i++) {
+            keep(found.get(i).offset, found.get(i).records, ByteBuffer.wrap(found.get(i).bytes), memory, 0);
+        }
+        adopted = !found.isEmpty();
+    }
+
     boolean beginsLike(@Nullable PollResult other) {
         return other != null && other.offset == offset;
     }

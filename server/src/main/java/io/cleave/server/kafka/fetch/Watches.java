@@ -4,6 +4,7 @@ import io.cleave.core.node.state.Broker;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.TopicStateResult;
+import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -18,6 +19,11 @@ public final class Watches implements Broker.Watcher {
     /** For each so many sessions the beats come more often, so that no delivery waits behind a crowd of empty answers. */
     private static final int SESSIONS_PER_BEAT = 64;
 
+    /** For the {@link RecentBatches}: some seconds of as many appends as one thread can deliver to a few hundred readers. */
+    private static final long RECENT_BYTES =
+            Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 64);
+
+    final RecentBatches recent = new RecentBatches(RECENT_BYTES);
     private final CursorsByHash looking = new CursorsByHash();
     private final CursorsByHash live = new CursorsByHash();
 
@@ -31,6 +37,14 @@ public final class Watches implements Broker.Watcher {
             cursor.session().wake();
         });
         return live.hasAny(hash);
+    }
+
+    /** A stock consumer that is alone with its topic mostly takes large responses, and would only have them copied once more. */
+    @Override
+    public void appended(long hash, long life, long offset, int records, ByteBuffer batch) {
+        if (cursors.get() > 0 && (live.hasAny(hash) || looking.hasSeveral(hash))) {
+            recent.add(hash, life, offset, records, batch, System.nanoTime());
+        }
     }
 
     /** Wakes nobody until all is shown, so that one response carries the whole entry. */
@@ -50,6 +64,7 @@ public final class Watches implements Broker.Watcher {
 
     @Override
     public void left(HashRange range) {
+        recent.clear();
         for (Session session : sessions) {
             session.left(range);
         }
