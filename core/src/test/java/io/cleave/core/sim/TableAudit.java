@@ -6,6 +6,7 @@ import io.cleave.core.table.Commit;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
+import io.cleave.core.table.Policy;
 import io.cleave.core.table.Table;
 
 /** Checks every commit as it lands, for the rules that {@link Table#apply} can't know about or doesn't hold. */
@@ -76,7 +77,12 @@ public final class TableAudit {
                 .anyMatch(change -> change instanceof Change.PutSplit put
                         && put.split().phase() == Phase.CUTOVER
                         && put.split().parent() == was.id());
-        if (cutOver) {
+        boolean relievedInSplit = commit.who().equals(Policy.NAME)
+                && commit.changes().stream()
+                        .anyMatch(change -> change instanceof Change.PutSplit put
+                                && put.split().parent() == was.id()
+                                && put.split().source().equals(now.owner()));
+        if (cutOver || relievedInSplit) {
             world.require(was.isSettled(), () -> "cut over before it was settled: " + was);
         } else {
             requireClosed(was.owner(), "succeeded");

@@ -9,12 +9,16 @@ import io.cleave.core.table.Commit;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
+import io.cleave.core.table.Policy;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
 import io.cleave.lab.traffic.Heat;
 import io.cleave.lab.workload.Action;
+import io.cleave.server.admin.api.LoadView;
+import io.cleave.server.admin.api.SplitView;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SplitSubjectTest {
@@ -69,15 +73,45 @@ class SplitSubjectTest {
 
     @Test
     void asksForTheBusiestPieceAtAPaceThatTakesAsLongAsTheWhole() {
-        assertThat(hot0(SEEDED, HOT.range().last()).order())
+        assertThat(hot0(SEEDED, HOT.range().last()).order("", false))
                 .extracting("partition", "topicsPerSecond")
                 .containsExactly("0", 800);
-        assertThat(hot0(DIVIDED, HOT.range().last()).order())
+        assertThat(hot0(DIVIDED, HOT.range().last()).order("", false))
                 .extracting("partition", "topicsPerSecond")
                 .containsExactly("11", 600);
-        assertThat(hot0(DIVIDED, Long.MIN_VALUE).order())
+        assertThat(hot0(DIVIDED, Long.MIN_VALUE).order("", false))
                 .extracting("partition", "topicsPerSecond")
                 .containsExactly("10", 200);
+    }
+
+    @Test
+    void slowsTheBusiestPartitionsPaceOnlyForWhatCleaveHasDivided() {
+        for (String author : List.of(Policy.NAME, "operator")) {
+            List<Child> children = DIVIDED.partitions().subList(0, 2).stream()
+                    .map(child -> new Child(child.id(), child.range(), Incarnation.NONE, Incarnation.NONE, 1, 1, 0))
+                    .toList();
+            Split.Terms terms = new Split.Terms(0, false, Split.Terms.NO_NEIGHBOUR, author, "");
+            Split.Timeline never = new Split.Timeline(0, 0, 0, 0, "");
+            Table table = after(
+                    DIVIDED,
+                    Stream.of(Phase.INTENT, Phase.CUTOVER, Phase.DONE)
+                            .map(phase -> new Change.PutSplit(
+                                    new Split(9, HOT.id(), Incarnation.NONE, phase, children, terms, 0, never)))
+                            .toArray(Change[]::new));
+
+            assertThat(SplitSubject.of(new Action.Split("busiest", 2, 800), List.of(), table, Heat.NONE, 1)
+                            .pace())
+                    .isEqualTo(author.equals(Policy.NAME) ? 200 : 800);
+        }
+    }
+
+    @Test
+    void slowsAPiecesPaceFurtherIfItsCutMovesFewTopics() {
+        List<SplitView.ChildView> children = List.of(
+                new SplitView.ChildView(1, "", "", false, 0, 900, 0, 0, LoadView.NONE),
+                new SplitView.ChildView(2, "", "", true, 1, 100, 0, 0, LoadView.NONE));
+
+        assertThat(hot0(DIVIDED, Long.MIN_VALUE).paceFor(children)).isEqualTo(40);
     }
 
     @Test
