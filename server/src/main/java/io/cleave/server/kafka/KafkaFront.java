@@ -16,6 +16,8 @@ import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Table;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.transaction.TransactionBroker;
 import io.cleave.server.config.Setting;
@@ -82,7 +84,6 @@ import io.netty.util.concurrent.DefaultEventExecutorGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.EventExecutorGroup;
-import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Map;
@@ -294,8 +295,8 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     }
 
     @Override
-    public void appended(long hash, long life, long offset, int records, ByteBuffer batch) {
-        watches.appended(hash, life, offset, records, batch);
+    public void appended(Topic topic, long offset, Append stored) {
+        watches.appended(topic, offset, stored);
     }
 
     @Override

@@ -360,7 +360,7 @@ public final class RequestHandler {
         long appendTime = topic.settings().stampsAppends() ? nowMillis : Appended.NO_TIME;
         Append stored = appendTime == Appended.NO_TIME ? append : append.stamped(appendTime, environment.batches());
         long offset = topic.store(stored, state.log, nowMillis);
-        environment.watcher().appended(topic.hash(), topic.life(), offset, stored.records(), stored.batch());
+        environment.watcher().appended(topic, offset, stored);
         store.keeping.appended(topic.settings(), append.batch().remaining());
 
         local.meter.appended(append);

@@ -9,8 +9,8 @@ import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.PartitionPage;
 import io.cleave.core.topic.RecordDeletion;
+import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicStateResult;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -75,8 +75,8 @@ public interface Broker {
          */
         boolean changed(long hash);
 
-        /** Comes before {@link #changed}, for a batch that isn't durable yet. The buffer is lent for this call, and must stay as it is. */
-        default void appended(long hash, long life, long offset, int records, ByteBuffer batch) {}
+        /** Comes before {@link #changed}, for a batch that isn't durable yet. Both are lent for this call, and must stay as they are. */
+        default void appended(Topic topic, long offset, Append stored) {}
 
         /**
          * How topics stood at the end of an entry that is now durable. Their records are safe to hand out. Their

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.BaseRecords;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 
@@ -393,15 +394,27 @@ final class PollResult {
                             ? Errors.UNKNOWN_TOPIC_ID
                             : error);
         }
-        long end = endProved ? view.end() : UNKNOWN;
+
         boolean tooNewAnError = error == Errors.KAFKA_STORAGE_ERROR && version < 6;
         return new PartitionData()
                 .setPartitionIndex(cursor.partition().index())
                 .setErrorCode((tooNewAnError ? Errors.NOT_LEADER_OR_FOLLOWER : error).code())
-                .setHighWatermark(end)
-                .setLastStableOffset(endProved ? view.stable() : UNKNOWN)
+                .setHighWatermark(highWatermark())
+                .setLastStableOffset(lastStableOffset())
                 .setAbortedTransactions(aborted)
                 .setLogStartOffset(start)
-                .setRecords(records == null ? MemoryRecords.EMPTY : records);
+                .setRecords(records());
+    }
+
+    long highWatermark() {
+        return endProved && view != null ? view.end() : UNKNOWN;
+    }
+
+    long lastStableOffset() {
+        return endProved && view != null ? view.stable() : UNKNOWN;
+    }
+
+    BaseRecords records() {
+        return records == null ? MemoryRecords.EMPTY : records;
     }
 }

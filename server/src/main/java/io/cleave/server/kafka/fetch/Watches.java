@@ -3,8 +3,9 @@ package io.cleave.server.kafka.fetch;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicStateResult;
-import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -41,9 +42,10 @@ public final class Watches implements Broker.Watcher {
 
     /** A stock consumer that is alone with its topic mostly takes large responses, and would only have them copied once more. */
     @Override
-    public void appended(long hash, long life, long offset, int records, ByteBuffer batch) {
+    public void appended(Topic topic, long offset, Append stored) {
+        long hash = topic.hash();
         if (cursors.get() > 0 && (live.hasAny(hash) || looking.hasSeveral(hash))) {
-            recent.add(hash, life, offset, records, batch, System.nanoTime());
+            recent.add(hash, topic.ref().life(), offset, stored.records(), stored.batch(), System.nanoTime());
         }
     }
 
