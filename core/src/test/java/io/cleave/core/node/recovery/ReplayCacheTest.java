@@ -34,6 +34,7 @@ class ReplayCacheTest implements Clock, Logs, WholeEntries {
     private Duration now = Duration.ZERO;
     private int readsLeft;
     private boolean disksAreSlow;
+    private boolean bookiesKnow = true;
 
     @SuppressWarnings("NullAway") // Nothing here is sent or watched.
     private final ReplayCache cache = new ReplayCache(
@@ -71,7 +72,7 @@ class ReplayCacheTest implements Clock, Logs, WholeEntries {
     void aNewFollowerReadsGentlyUntilItsWriterIsInTrouble(boolean evicted) {
         disksAreSlow = true;
         readsLeft = 1;
-        cache.keepUp(WRITER, List.of(HashRange.ALL), () -> {});
+        cache.standBy(WRITER, List.of(HashRange.ALL), () -> {});
         assertThat(unanswered).hasSize(ReadWindow.NARROWEST);
 
         if (evicted) {
@@ -87,7 +88,7 @@ class ReplayCacheTest implements Clock, Logs, WholeEntries {
     void aFollowersReplayIsKeptAfterAReadThatTookLong() {
         disksAreSlow = true;
         readsLeft = 1;
-        cache.keepUp(WRITER, List.of(HashRange.ALL), () -> {});
+        cache.standBy(WRITER, List.of(HashRange.ALL), () -> {});
         now = now.plusSeconds(10);
         for (int entry = 0; entry < entries.size(); entry++) {
             unanswered.get(entry).complete(entries.get(entry));
@@ -97,6 +98,30 @@ class ReplayCacheTest implements Clock, Logs, WholeEntries {
         cache.release(false);
 
         assertThat(cache.bytesReplayed(WRITER)).isPositive().isEqualTo(replayed);
+    }
+
+    /** An idle writer's only entry, or one before an empty ledger, carries no word that it is durable. */
+    @Test
+    void aDestinationCatchesUpByItsSourcesWordWhenTheBookiesKnowOfNothing() {
+        bookiesKnow = false;
+        readsLeft = Integer.MAX_VALUE;
+
+        assertThat(cache.follow(WRITER, HashRange.ALL, ReplayCache.Need.SOON, entries.size(), false)
+                        .isCaughtUp())
+                .isTrue();
+    }
+
+    @Test
+    void aReplayThatNoRangeNeedsAnyMoreStopsReading() {
+        disksAreSlow = true;
+        readsLeft = 1;
+        cache.follow(WRITER, HashRange.ALL, ReplayCache.Need.SOON, 0, false);
+        now = now.plusSeconds(1);
+        cache.release(false);
+
+        unanswered.get(0).complete(entries.get(0));
+
+        assertThat(unanswered).hasSize(ReadWindow.NARROWEST);
     }
 
     @Override
@@ -118,7 +143,7 @@ class ReplayCacheTest implements Clock, Logs, WholeEntries {
 
     @Override
     public CompletableFuture<Long> knownDurable(long logId) {
-        return close(logId);
+        return bookiesKnow ? close(logId) : CompletableFuture.completedFuture(0L);
     }
 
     @Override
