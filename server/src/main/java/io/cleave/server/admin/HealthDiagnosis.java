@@ -149,7 +149,8 @@ final class HealthDiagnosis {
         name(
                 "node",
                 reporting(symptoms, each -> each.turnedAway().connections()),
-                "new clients are refused, since it has all the connections that it may have, and none is idle; put clients behind gateways",
+                "new clients are refused, since it has all the connections that it may have, and none is idle; put producers behind gateways,"
+                        + " and for consumers give the node more memory, or add nodes",
                 problems);
         reporting(symptoms, each -> !each.feedTrouble().isEmpty()).stream()
                 .collect(Collectors.groupingBy(

@@ -140,6 +140,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     private final Passing passing;
     private final Farewell farewell;
     private final KafkaPort port;
+    private final int mostConnectionsForReaders;
 
     public KafkaFront(
             ProcessContext context,
@@ -221,8 +222,9 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         farewell = new Farewell(System::nanoTime);
         context.peers().on(Passed.class, passing::receive);
         context.tables().onChange(passing::tableChanged);
+        mostConnectionsForReaders = limits.connections();
         port = new KafkaPort(
-                limits,
+                limits.withRoomForWriters(),
                 budgets,
                 authenticator.map(each -> new KafkaPort.Security(keys.orElseThrow(), each)),
                 context.audit(),
@@ -343,6 +345,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         private final TopicTurns turns = new TopicTurns();
         private final OwnerlessTopics ownerless = new OwnerlessTopics();
         private final StockLane appends = new StockLane(passing, farewell);
+        private boolean hasFetched;
         private boolean justFetched;
         private Optional<Runnable> forgetProducer = Optional.empty();
 
@@ -359,6 +362,11 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                 request.hangUp(LateRequestGuard.REASON);
                 return;
             }
+            if (request.api() == Api.FETCH && !hasFetched && !port.hasAtMostInUse(mostConnectionsForReaders)) {
+                request.hangUp("the last connections are kept for clients that don't fetch");
+                return;
+            }
+            hasFetched |= request.api() == Api.FETCH;
             sender.admit(request, task -> request.on(thread, task));
             if (justFetched && request.api() != Api.FETCH) {
                 hurry();

@@ -112,6 +112,15 @@ public final class KafkaPort implements AutoCloseable {
         sockets.close().awaitUninterruptibly(2, TimeUnit.SECONDS);
     }
 
+    /** Whether no more than so many connections are in use. If more are, it counts as refusing clients. */
+    public boolean hasAtMostInUse(int most) {
+        boolean hasRoom = connections.get() - budgets.idle().count() <= most;
+        if (!hasRoom) {
+            reportedUntilNanos = System.nanoTime() + TurnedAway.REPORTED_FOR.toNanos();
+        }
+        return hasRoom;
+    }
+
     /** Whether it has lately been too full for a new client. */
     public boolean isRefusingClients() {
         return reportedUntilNanos - System.nanoTime() > 0;

@@ -1,5 +1,7 @@
 package io.cleave.server.kafka.memory;
 
+import io.cleave.server.config.Allowance;
+
 /**
  * How much of a node its clients can take up.
  *
@@ -33,12 +35,29 @@ public record Limits(
 
     public static final Limits SMALL = new Limits(1, 2048, 16 * MIB, 24 * MIB, MIB, 200_000);
 
-    public static Limits forCores(int cores) {
-        return new Limits(Math.max(1, Math.min(4, cores / 4)), 8192, 64 * MIB, 128 * MIB, 2 * MIB, 1_000_000);
+    private static final int USUAL_CONNECTIONS = 8192;
+
+    public static Limits of(Allowance allowance) {
+        int shares = allowance.shares();
+        // The other half is for files, peers and those who haven't logged in yet.
+        long connections = Math.min((long) shares * USUAL_CONNECTIONS, allowance.descriptors() / 2);
+        return new Limits(
+                allowance.threads(),
+                (int) Math.max(USUAL_CONNECTIONS, connections),
+                shares * 64 * MIB,
+                shares * 128 * MIB,
+                2 * MIB,
+                shares * 1_000_000);
     }
 
     public static Limits ofThisMachine(boolean small) {
-        return small ? SMALL : forCores(Runtime.getRuntime().availableProcessors());
+        return small ? SMALL : of(Allowance.ofThisProcess());
+    }
+
+    /** For a node's port. Consumers keep their connections busy for ever, so a sixteenth more is left for everybody else. */
+    public Limits withRoomForWriters() {
+        return new Limits(
+                threads, connections + connections / 16, requestBytes, responseBytes, fetchBytes, sessionTopics);
     }
 
     /** For the gateway inside a node, whose memory comes on top of the node's. */

@@ -3,6 +3,7 @@ package io.cleave.server.kafka.login;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.ring.Address;
+import io.cleave.server.config.Allowance;
 import io.cleave.server.kafka.memory.AppendGate;
 import io.cleave.server.kafka.memory.BulkAppends;
 import io.cleave.server.kafka.memory.Limits;
@@ -39,7 +40,7 @@ import org.junit.jupiter.api.Timeout;
 /** A real port, in front of a node whose next write is always a few milliseconds away. */
 @Timeout(120)
 class QuietWritersTest {
-    private static final Limits LIMITS = Limits.forCores(8);
+    private static final Limits LIMITS = Limits.of(Allowance.USUAL);
     private static final int WRITERS = 20;
     private static final int SMALL = 100;
     private static final short VERSION = 9;

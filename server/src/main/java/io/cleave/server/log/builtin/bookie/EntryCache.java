@@ -92,9 +92,9 @@ final class EntryCache {
 
     private int aheadBytes;
 
-    EntryCache(int bytes) {
-        maxSlabs = Math.max(2, bytes / SLAB_BYTES);
-        mostAheadBytes = Math.min(MOST_AHEAD_BYTES, bytes / 8);
+    EntryCache(long bytes) {
+        maxSlabs = (int) Math.max(2, bytes / SLAB_BYTES);
+        mostAheadBytes = (int) Math.min(MOST_AHEAD_BYTES, bytes / 8);
         aheadBytes = mostAheadBytes;
     }
 

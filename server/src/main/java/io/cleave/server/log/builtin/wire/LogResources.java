@@ -1,5 +1,6 @@
 package io.cleave.server.log.builtin.wire;
 
+import io.cleave.server.config.Allowance;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
 import io.netty.buffer.ByteBufAllocator;
@@ -12,6 +13,7 @@ import io.netty.buffer.PooledByteBufAllocator;
  * @param tailBytes how much of its own acknowledged log a node keeps, for live readers and for a bookie that lags
  * @param unsyncedBytes how much may wait for a bookie's disk
  * @param checksumBytes how much heap a bookie may spend on {@code EntryBlocks}
+ * @param cacheBytes how much of its disk a bookie keeps for readers, off the heap. It is taken only as readers need it.
  */
 public record LogResources(
         int windowBytes,
@@ -19,21 +21,30 @@ public record LogResources(
         int readsInFlight,
         int unsyncedBytes,
         int checksumBytes,
+        long cacheBytes,
         int threads,
         int chunkOrder) {
 
     private static final int MB = 1 << 20;
     private static final int PAGE_BYTES = 8192;
-    private static final LogResources SMALL = new LogResources(4 * MB, 4 * MB, 64, 8 * MB, 4 * MB, 1, 7);
-    private static final LogResources NORMAL = new LogResources(16 * MB, 64 * MB, 256, 64 * MB, 32 * MB, 2, 9);
+    private static final LogResources SMALL = new LogResources(4 * MB, 4 * MB, 64, 8 * MB, 4 * MB, 16 * MB, 1, 7);
 
     public static LogResources of(Config config) {
-        return config.flag(Setting.SMALL) ? SMALL : NORMAL;
+        return config.flag(Setting.SMALL) ? SMALL : of(Allowance.ofThisProcess());
     }
 
-    /** How much of its disk a bookie keeps for readers, off the heap. It is taken only as readers need it. */
-    public int cacheBytes() {
-        return 4 * tailBytes;
+    /** What serves readers grows with it. A node writes one log however large it is, so what serves that doesn't. */
+    public static LogResources of(Allowance allowance) {
+        int shares = allowance.shares();
+        return new LogResources(
+                16 * MB,
+                64 * MB,
+                256,
+                64 * MB,
+                shares * 32 * MB,
+                shares * 256L * MB,
+                Math.max(2, allowance.threads()),
+                9);
     }
 
     /** How much may wait to be sent to other nodes' readers. */

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class BookiesTest {
     private static final int MB = 1 << 20;
-    private static final LogResources BUDGET = new LogResources(4 * MB, 4 * MB, 64, 8 * MB, 4 * MB, 1, 7);
+    private static final LogResources BUDGET = new LogResources(4 * MB, 4 * MB, 64, 8 * MB, 4 * MB, 16 * MB, 1, 7);
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     /** A lease holder that stepped down in the middle of closing a log used to hang like this, and keep its lease. */
