@@ -48,6 +48,9 @@ final class BookiePort implements AutoCloseable {
 
     private static final int MAX_READ_BYTES = 1 << 20;
 
+    /** Left to itself this allocator reads a socket once between two syncs, so a slow sync would bound a writer's rate. */
+    private static final int READS_PER_TURN = 16;
+
     private final ServerConfiguration settings;
     private final DistrustingBookie bookie;
     private final Syncer syncer;
@@ -91,7 +94,8 @@ final class BookiePort implements AutoCloseable {
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childOption(
                         ChannelOption.RECVBUF_ALLOCATOR,
-                        new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES))
+                        new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES)
+                                .maxMessagesPerRead(READS_PER_TURN))
                 .childOption(
                         ChannelOption.WRITE_BUFFER_WATER_MARK,
                         new WriteBufferWaterMark(

@@ -1,0 +1,6 @@
+# One owner takes 280 MB a second in records of a megabyte, among tiny ones from the same clients.
+name: large-among-tiny
+cluster: {nodes: 4, machines: 4, partitions: 16}
+topics: {count: 4000, hot: [{topics: 2000, share: 0.99}]}
+traffic: {rate: 14000, warmup: 6s, duration: 8s, producers: 16, zipf: 0.5, sizes: {100: 0.98, 1000000: 0.02}}
+expect: {p99_ms: 25}
