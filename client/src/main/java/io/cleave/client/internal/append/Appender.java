@@ -63,6 +63,7 @@ public final class Appender implements Activity {
     /** Those whose owner has named destinations since the ring last changed. */
     private final Set<Outbox> sources = new HashSet<>();
 
+    private final CommonDelay common = new CommonDelay();
     private final List<RelayWatch> watches = new ArrayList<>();
     private final BackoffQueue<PartitionQueue> resting = new BackoffQueue<>();
     private long ringVersion;
@@ -292,11 +293,17 @@ public final class Appender implements Activity {
         Transport.Reply reply = new Transport.Reply() {
             @Override
             public void answered(ApiMessage response) {
+                common.answered(flight.sentAtNanos());
+                ended(response);
+            }
+
+            private void ended(ApiMessage response) {
                 long now = clock.nanos();
                 if (watch != null) {
                     watch.ended(flight, now);
                 }
-                outbox.flightEnded(now - flight.sentAtNanos(), lingerNanos);
+                long took = now - flight.sentAtNanos();
+                outbox.flightEnded(took, lingerNanos, watch != null && common.explains(took, now));
                 Relayed.Advice advice = RelayTags.adviceIn(response.unknownTaggedFields());
                 if (flight.via() != null
                         || !((ProduceResponseData) response).responses().isEmpty()) {
@@ -318,9 +325,10 @@ public final class Appender implements Activity {
 
             @Override
             public void lost() {
-                answered(new ProduceResponseData());
+                ended(new ProduceResponseData());
             }
         };
+        common.sent(via == null ? outbox.node : via.node(), flight.sentAtNanos());
         if (watch == null) {
             outbox.transport.send(outbox.node, flight.request(), SILENCE_TIMEOUT_NANOS, reply);
         } else {
@@ -335,7 +343,7 @@ public final class Appender implements Activity {
             }
         }
         watches.removeIf(RelayWatch::isIdle);
-        RelayWatch watch = new RelayWatch(direct, relay, clock);
+        RelayWatch watch = new RelayWatch(direct, relay, clock, common);
         watches.add(watch);
         return watch;
     }

@@ -167,8 +167,9 @@ final class Outbox {
         }
     }
 
-    void flightEnded(long tookNanos, long lingerNanos) {
+    /** @param isOwnDelay see {@link RequestWindow#ended} */
+    void flightEnded(long tookNanos, long lingerNanos, boolean isOwnDelay) {
         roundTripNanos += (Math.min(tookNanos, SLOWEST_ROUND_TRIP * lingerNanos) - roundTripNanos) / 4;
-        window.ended(tookNanos);
+        window.ended(tookNanos, isOwnDelay);
     }
 }

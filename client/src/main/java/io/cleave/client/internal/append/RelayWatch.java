@@ -13,12 +13,14 @@ import org.apache.kafka.common.protocol.ApiMessage;
  * owner by itself.
  *
  * <p>If no sign comes within a few round trips, the next relay is asked too. One that is silent while the next answers is left at
- * once. Both are silent if the trouble is this client's or everybody's, and leaving would then only add to it.
+ * once. Both are silent if the trouble is this client's or everybody's, and leaving would then only add to it. For the same
+ * reason a relay gets longer while all the client's nodes are late.
  */
 final class RelayWatch {
     private static final long LEAST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
     private static final long LONGEST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long GIVE_UP_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+    private static final long MOST_EXCUSED_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final int ROUND_TRIPS_WAITED = 3;
     private static final int ROUND_TRIPS_AVERAGED = 8;
 
@@ -53,6 +55,7 @@ final class RelayWatch {
     private final Transport direct;
     private final int relay;
     private final Clock clock;
+    private final CommonDelay common;
     private final Question toRelay = new Question(this::relayAnswered);
     private final Question toNext = new Question(this::nextAnswered);
     private int next = RelayChoice.NONE;
@@ -63,7 +66,8 @@ final class RelayWatch {
     private long giveUpAtNanos;
     private boolean hasNextAnswered;
 
-    RelayWatch(Transport direct, int relay, Clock clock) {
+    RelayWatch(Transport direct, int relay, Clock clock, CommonDelay common) {
+        this.common = common;
         this.direct = direct;
         this.relay = relay;
         this.clock = clock;
@@ -104,7 +108,7 @@ final class RelayWatch {
         }
         if (direct.toRelays().isThrottled(relay)) {
             trust(LONGEST_WAIT_NANOS, nowNanos);
-        } else if (nowNanos >= giveUpAtNanos) {
+        } else if (nowNanos >= giveUpAtNanos && nowNanos >= giveUpAtNanos + excusedNanos(nowNanos)) {
             direct.toRelays().reset(relay);
             trust(LONGEST_WAIT_NANOS, nowNanos);
         }
@@ -118,7 +122,12 @@ final class RelayWatch {
         if (next != RelayChoice.NONE && !hasNextAnswered) {
             toNext.ask(direct.toRelays(), next);
         }
-        return giveUpAtNanos;
+        return nowNanos < giveUpAtNanos ? giveUpAtNanos : nowNanos + LEAST_WAIT_NANOS;
+    }
+
+    private long excusedNanos(long nowNanos) {
+        long late = common.nanos(nowNanos);
+        return late < LEAST_WAIT_NANOS ? 0 : Math.min(MOST_EXCUSED_NANOS, ROUND_TRIPS_WAITED * late);
     }
 
     private long usualWaitNanos() {

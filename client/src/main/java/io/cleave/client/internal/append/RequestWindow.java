@@ -14,6 +14,9 @@ final class RequestWindow {
     /** One for the node to work on while the answer to the other is on its way. */
     private static final int NARROWEST = 2;
 
+    /** An append then waits a tenth of a round trip for its request, and not a quarter. More would add packets to what is probably too many. */
+    private static final int NARROWEST_WITH_OWN_DELAY = 5;
+
     private static final long TOLERATED_QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     static final int MAX_TOPICS = 1024;
@@ -82,7 +85,8 @@ final class RequestWindow {
         unanswered++;
     }
 
-    void ended(long tookNanos) {
+    /** @param isOwnDelay whether it went through a relay, and all the client's other nodes are late too */
+    void ended(long tookNanos, boolean isOwnDelay) {
         unanswered--;
         // It creeps up, in case the way to the node has become longer.
         shortestRoundTripNanos = tookNanos < shortestRoundTripNanos
@@ -90,7 +94,9 @@ final class RequestWindow {
                 : shortestRoundTripNanos + (tookNanos - shortestRoundTripNanos) / 1024;
         queueingNanos += (tookNanos - shortestRoundTripNanos - queueingNanos) / 4;
         boolean queued = tookNanos > 2 * shortestRoundTripNanos + TOLERATED_QUEUEING_NANOS;
-        size = queued ? Math.max(NARROWEST, size / 2) : Math.min(WIDEST, size + 1);
+        size = queued
+                ? Math.max(isOwnDelay ? NARROWEST_WITH_OWN_DELAY : NARROWEST, size / 2)
+                : Math.min(WIDEST, size + 1);
         bytesBesideRelays = tookNanos > OVERLOADED_NANOS
                 ? MIN_BYTES_BESIDE_RELAYS
                 : Math.min(MAX_BYTES, bytesBesideRelays + (queued ? MIN_BYTES_BESIDE_RELAYS : bytesBesideRelays));

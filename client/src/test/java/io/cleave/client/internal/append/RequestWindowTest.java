@@ -30,7 +30,21 @@ class RequestWindowTest {
     private void roundTrips(int count, long millis) {
         for (int i = 0; i < count; i++) {
             window.sent();
-            window.ended(TimeUnit.MILLISECONDS.toNanos(millis));
+            window.ended(TimeUnit.MILLISECONDS.toNanos(millis), false);
         }
+    }
+
+    @Test
+    void aDelayThatAllNodesShareNarrowsItLess() {
+        RequestWindow shared = new RequestWindow();
+        for (int request = 0; request < 10; request++) {
+            shared.sent();
+            shared.ended(request == 0 ? 10_000_000 : 300_000_000, true);
+        }
+        while (shared.hasRoom()) {
+            shared.sent();
+        }
+
+        assertThat(shared.unanswered()).isEqualTo(5);
     }
 }
