@@ -12,11 +12,11 @@ the rejected designs that they held are gone.
 | the log | [its engine](engine.md), [bounding what is logged](bounding-what-is-logged.md), [stock BookKeeper as a second one](stock-bookkeeper.md), [a bookie's files](bookie-files.md), [reading single blocks](reading-blocks.md), [the page cache](page-cache.md), [write amplification](write-amplification.md), [one log a node](one-log-a-node.md), [its layout](log-layout.md), [batching](batching.md), [the append path](append-path.md), [what an append costs the servers](cost-of-an-append.md), [quiet nodes](quiet-nodes.md), [a lean path for Produce](lean-produce.md) |
 | failures | [noticing them](failure-detection.md), [home nodes for clients that moves confuse](home-nodes.md), [shortening a failover](failover.md), [a failover in half a second](quick-failover.md), [a follower for a busy log](log-follower.md), [silent machines](silent-machines.md), [two machines at once](two-machines.md), [zones](zones.md), [unexplained runs](unexplained-runs.md), [closing logs without an evicted disk](standby-copies.md), [working over full links](full-links.md), [what the fixes cost](cost-of-correctness.md), [promises that had been narrowed](narrowed-promises.md), [a full restart](full-restart.md), [a control plane for 1,000 nodes](control-plane-at-scale.md), [an interrupted close](interrupted-close.md), [how many topics a node may hold](topic-limit.md), [stopping without one](rolling-restarts.md), [exiting when a thread fails](fail-stop.md) |
 | bad disks | [bookies](distrusting-bookies.md), [what a loss leaves](what-a-loss-leaves.md), [store members](store-disks.md), [a store that goes back](store-rollback.md), [refusing a stock ZooKeeper](own-members-only.md), [witnesses of a loss](witnesses-of-a-loss.md), [noticing a lost one](store-member-health.md), [reused addresses and missing volumes](identity.md), [repair](repair.md), [its pace](repair-pace.md), [filling a new disk](evening-disks.md), [overload and new ledgers](roll-storms.md), [knowing that a copy is whole](whole-copies.md), [torn writes](torn-writes.md) |
-| forgetting | [retention](retention.md), [who may change it](changing-retention.md), [rounds of expiry](rounds.md), [a family's settings](family-settings.md), [packing old records](packing.md), [holding records for backups](holding-for-backups.md), [deliveries of records that have gone](deliveries-and-gone-records.md), [polling the owners](polling-owners.md), [full disks](full-disks.md), [long chains](long-chains.md), [sharing the chains out](sharing-chains.md), [deleting topics](deleting-topics.md), [ordering late requests at the owner](ordering-at-the-owner.md), [requests after a pause](requests-after-a-pause.md), [topic settings](topic-settings.md), [archives and compaction](archives.md), [producers](producers.md) |
+| forgetting | [retention](retention.md), [who may change it](changing-retention.md), [rounds of expiry](rounds.md), [a family's settings](family-settings.md), [packing old records](packing.md), [an object store](object-store.md), [holding records for backups](holding-for-backups.md), [deliveries of records that have gone](deliveries-and-gone-records.md), [polling the owners](polling-owners.md), [full disks](full-disks.md), [long chains](long-chains.md), [sharing the chains out](sharing-chains.md), [deleting topics](deleting-topics.md), [ordering late requests at the owner](ordering-at-the-owner.md), [requests after a pause](requests-after-a-pause.md), [topic settings](topic-settings.md), [archives and compaction](archives.md), [producers](producers.md) |
 | operating | [status, alerts and a quiet start](monitoring.md), [the console and the commands](console-and-commands.md) |
 | upgrades | [formats that can change](formats.md), [the second level and the frozen folders](format-level-2.md), [no longer running beside older builds](older-builds.md) |
 | the code | [names and layout](names-and-layout.md) |
-| clients | [the protocol](client-protocol.md), [the Java client](client.md), [the gateway](gateway.md), [limits that locked stock clients out](stock-client-limits.md), [carriers](carriers.md), [feeds](feeds.md), [transactions](transactions.md), [their participants](participants.md), [ends through a gateway](ends-through-a-gateway.md), [readers](readers.md), [reading a backlog](catch-up-reads.md), [consumer groups](consumer-groups.md), [their newer protocol](consumer-protocol.md), [other people's clients](other-clients.md), [playing against Kafka](playing-against-kafka.md), [topic partitions and ids](topic-partitions.md), [listing topics](listing-topics.md), [listing groups](listing-groups.md), [metadata in an outage](metadata-in-an-outage.md), [access control](access-control.md), [tenants](tenants.md), [unauthenticated connections](unauthenticated-connections.md) |
+| clients | [the protocol](client-protocol.md), [the Java client](client.md), [the gateway](gateway.md), [limits that locked stock clients out](stock-client-limits.md), [carriers](carriers.md), [feeds](feeds.md), [transactions](transactions.md), [their participants](participants.md), [ends through a gateway](ends-through-a-gateway.md), [readers](readers.md), [reading a backlog](catch-up-reads.md), [consumer groups](consumer-groups.md), [their newer protocol](consumer-protocol.md), [other people's clients](other-clients.md), [playing against Kafka](playing-against-kafka.md), [topic partitions and ids](topic-partitions.md), [listing topics](listing-topics.md), [listing groups](listing-groups.md), [metadata in an outage](metadata-in-an-outage.md), [access control](access-control.md), [tenants](tenants.md), [a company's identities](identities.md), [unauthenticated connections](unauthenticated-connections.md) |
 | speed | [plain topics as bytes](packed-topics.md), [crowds of producers](crowds-of-producers.md), [the baseline](baseline.md), [the comparison with Kafka and Pulsar](comparison.md), [what made writers wait](tail-latency.md), [untidy traffic and owners short of CPU](untidy-traffic.md), [appends that travel alone](lone-appends.md), [higher rates](higher-rates.md), [half a million a second](half-a-million-a-second.md), [400 nodes on many machines](scale.md) and [on one](crowded-machine.md), [a cutover among them](cutover-at-scale.md), [one with no core to spare](cold-destination.md), [losing the hot machine](hot-machine-loss.md), [one that touches two nodes](route-versions.md), [from the client to the owner](client-to-owner.md), [what a split's worst second waits for](worst-second.md) |
 | timed runs | [where the time goes at full size](where-the-time-goes.md), [restarting quickly](restarting-quickly.md), [the append path's targets, and what is in the way](append-targets.md), [what the fixes for correctness cost](cost-of-the-fixes.md), [on one machine](runs-on-one-machine.md), [on many](runs-at-scale.md), [figures that were replaced](earlier-figures.md) |
 | checking | [the simulator](simulator.md), [the log in the simulator](log-simulator.md), [operators' procedures in it](simulating-procedures.md), [the checker](checker.md), [the lab's faults](lab-faults.md), [its tables of time](tables-of-time.md), [whether the checks can fail](safeguards.md), [the audit](audit.md), [the closing audit](closing-audit.md), [a record of every client under faults](record-of-every-client.md), [hostile input](fuzzing.md), [steady tests](steady-tests.md), [a model's independent review of changed checks](reviews-of-changed-checks.md), [the build's time and its failures](build-time.md), [the closing checks](closing-checks.md), [independent checks of transactions and hidden moves](independent-checks.md) |
@@ -42,6 +42,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A move of the controller shows to librdkafka's admin clients that never delete](bugs/gateway-closes-admins-that-never-delete.md) | open |
 | [An admin client failed after another one with the same id had touched the topic](bugs/same-id-admin-refused.md) | partly fixed |
 | [librdkafka's transactions can fail although they have time left](bugs/rdkafka-transactions-fail-under-faults.md) | open |
+| [Java's producer keeps repeating a batch of a transaction that has timed out](bugs/timed-out-producer-spins.md) | open |
 | [A secure server that can't check a token yet ends a kafkajs consumer for good](bugs/starting-node-ends-kafkajs.md) | partly fixed |
 | [Clients of one token can keep each other's large requests waiting](bugs/clients-of-one-token-share-memory.md) | partly fixed |
 | [librdkafka dropped an unlisted topic that it had named](bugs/named-unlisted-topic-is-dropped.md) | partly fixed |
@@ -632,5 +633,5 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [On full disks, Spring's and kafkajs's groups stopped reading](bugs/full-disks-stop-groups.md) | partly fixed |
 | [A failed TLS handshake ended a store member that had just started](bugs/failed-handshake-ends-store.md) | fixed |
 | [Members lost their records at the cluster's retention, whatever their carrier's](bugs/members-ignore-carriers-retention.md) | fixed |
-| [A topic that couldn't be secured served records beyond its retention](bugs/unsecured-topic-outlasts-retention.md) | open |
+| [A topic that couldn't be secured served records beyond its retention](bugs/unsecured-topic-outlasts-retention.md) | fixed |
 | [Deleted records reached clients](bugs/deleted-records-reach-clients.md) | fixed |

@@ -242,7 +242,7 @@ public final class Replay {
                     topics.put(TopicAmendments.readWithProducersOf(earlier, record), header.stamp());
                 }
             }
-            case BLOCK, EXTENTS, STAGE_CURSOR -> {}
+            case BLOCK, PACKED_BLOCK, EXTENTS, STAGE_CURSOR -> {}
             case GROUP -> {
                 Group group = topics.group(record.int64());
                 if (group != null) {

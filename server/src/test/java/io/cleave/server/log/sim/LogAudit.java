@@ -7,6 +7,7 @@ import io.cleave.core.log.LostEntryException;
 import io.cleave.core.sim.Host;
 import io.cleave.core.sim.World;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.PackTiers;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.wire.Envelope;
 import io.cleave.server.log.chain.Chain;
@@ -28,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,14 +64,17 @@ final class LogAudit {
     private final Map<Long, Log> logs = new TreeMap<>();
     private final Map<Long, Syncs> ledgers = new HashMap<>();
     private final SizeRule sizeRule;
+    final UploadRule uploadRule;
     private final BitSet givenUp = new BitSet();
     private long acknowledgedEntries;
+    int entriesAheadOfTheirLog;
 
     LogAudit(RealLogs layer, FakeZooKeeper zooKeeper) {
         this.layer = layer;
 
         world = layer.cluster.world;
         sizeRule = new SizeRule(world);
+        uploadRule = new UploadRule(world, layer.bucket, this::chainOf);
         store = new ChainStore(
                 zooKeeper.instant(), Scheduler.SYSTEM); // Its answers are there before any timeout is set.
         zooKeeper.onWrite(path -> {
@@ -107,6 +112,13 @@ final class LogAudit {
 
     Set<Long> logIds() {
         return logs.keySet();
+    }
+
+    /** By log, the first entry that its chain has now. */
+    LongUnaryOperator starts() {
+        Map<Long, Long> starts = new HashMap<>();
+        logs.forEach((logId, log) -> starts.put(logId, log.chain.firstKept()));
+        return logId -> starts.getOrDefault(logId, 0L);
     }
 
     Chain chainOf(long logId) {
@@ -181,20 +193,22 @@ final class LogAudit {
         if (syncs != null
                 && entry == Long.MAX_VALUE
                 && syncs.log().chain.ledger(ledgerId).isPresent()) {
+            syncs.log().chain.ledger(ledgerId).ifPresent(uploadRule::copyDeleted);
             layer.moments.announce(LogMoment.COPY_SHED, List.of(writerOf(syncs.log().id)));
         }
     }
 
-    /** Whether the chain does without this disk, and lists three others that have each synced every entry. */
+    /** Whether the chain does without this disk, and names an upload or three others that have each synced every entry. */
     private boolean hasMovedOff(FakeDisk disk, Ledger ledger) {
         Map<Long, BitSet> synced =
                 Objects.requireNonNull(ledgers.get(ledger.id())).disks();
-        return ledger.copies().size() >= Ledger.COPIES
-                && ledger.copies().stream()
-                        .allMatch(copy -> copy.disk() != disk.number
-                                && LongStream.range(ledger.first(), ledger.end())
-                                        .allMatch(entry -> synced.getOrDefault(entry, new BitSet())
-                                                .get((int) copy.disk())));
+        return ledger.isUploaded()
+                || (ledger.copies().size() >= Ledger.COPIES
+                        && ledger.copies().stream()
+                                .allMatch(copy -> copy.disk() != disk.number
+                                        && LongStream.range(ledger.first(), ledger.end())
+                                                .allMatch(entry -> synced.getOrDefault(entry, new BitSet())
+                                                        .get((int) copy.disk()))));
     }
 
     void acknowledged(long logId, long entries) {
@@ -203,12 +217,21 @@ final class LogAudit {
             long entry = log.acknowledged;
             acknowledgedEntries++;
             sizeRule.acknowledged(logId, entry);
+            entriesAheadOfTheirLog += PackTiers.isPack(logId) && isAheadOfItsLog(log, entry) ? 1 : 0;
             requireCovered(logId, entry + 1);
             world.require(
                     entry < log.chain.firstKept()
                             || log.chain.holding(entry).stream().anyMatch(ledger -> reachedTwoDisks(ledger, entry)),
                     () -> "one disk twice: " + name(logId, entry) + " was acknowledged, but two disks never had it");
         }
+    }
+
+    /** Whether a backup could know the writer's own open ledger, and not the one with this entry of its pack. */
+    private boolean isAheadOfItsLog(Log pack, long entry) {
+        Ledger holder = Iterables.getLast(pack.chain.holding(entry), null);
+        return holder != null
+                && chainOf(Incarnation.ofLog(pack.id).logId()).openLedgers().stream()
+                        .noneMatch(own -> own.beganAt().isAfter(holder.beganAt()));
     }
 
     void checkpointed(long logId, long replayFrom) {
@@ -276,7 +299,7 @@ final class LogAudit {
         Log log = log(logId);
         Chain before = log.chain;
         log.chain = chain;
-        world.trace(() -> "CHAIN " + Incarnation.ofLog(logId) + " " + chain);
+        world.trace(() -> "CHAIN " + PackTiers.nameOf(logId) + " " + chain);
         announce(logId, before, chain);
         sizeRule.chainChanged(before, chain);
         if (chain.equals(Chain.REMOVED)) {
@@ -296,6 +319,10 @@ final class LogAudit {
             if (!ledger.isOpen()) {
                 world.require(ledger.first() == next, () -> "a gap or an overlap in " + chain);
                 next = ledger.end();
+                if (ledger.isUploaded()
+                        && before.ledger(ledger.id()).filter(Ledger::isUploaded).isEmpty()) {
+                    uploadRule.recorded(logId, ledger, log.entries);
+                }
                 if (!before.ledger(ledger.id()).map(Ledger::holes).equals(Optional.of(ledger.holes()))) {
                     checkHoles(logId, ledger);
                 }
@@ -325,7 +352,10 @@ final class LogAudit {
                             || (!table.rounds().suspended()
                                     && newest < table.rounds().released().of(logId)),
                     () -> "expired, though no round had released it: " + name(logId, newest));
-            if (ageMs < table.logRetention().ageMs()) {
+            if (PackTiers.isPack(logId)) {
+                world.require(table.rounds().gated(), () -> "a pack expired without the gate: " + name(logId, newest));
+                layer.packsDropped++;
+            } else if (ageMs < table.logRetention().ageMs()) {
                 world.require(table.retention().limitsSize(), () -> "expired too soon: " + name(logId, newest));
                 sizeRule.dropped(
                         logId,
@@ -335,7 +365,7 @@ final class LogAudit {
                 layer.moments.announce(LogMoment.DROPPED_FOR_SIZE, List.of(writerOf(logId)));
             }
             world.require(
-                    newest < log(logId).replayFrom || !table.mayReplay(Incarnation.ofLog(logId)),
+                    newest < log(logId).replayFrom || !PackTiers.mayReplay(logId, table),
                     () -> "expired, though an heir may need it: " + name(logId, newest));
             layer.moments.announce(LogMoment.EXPIRED, List.of(writerOf(logId)));
         }
@@ -407,6 +437,6 @@ final class LogAudit {
     }
 
     private static String name(long logId, long entry) {
-        return "entry " + entry + " of log " + Incarnation.ofLog(logId);
+        return "entry " + entry + " of log " + PackTiers.nameOf(logId);
     }
 }

@@ -1,5 +1,6 @@
 package io.cleave.server.log.sim;
 
+import io.cleave.core.log.BackupMark;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.Logs;
 import io.cleave.core.node.Node;
@@ -14,12 +15,17 @@ import io.cleave.core.sim.World;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.NodeInfo;
+import io.cleave.core.table.PackTiers;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.BookieLogs;
+import io.cleave.server.log.builtin.objects.Bucket;
 import io.cleave.server.log.builtin.wire.Bookies;
 import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.ChainStore;
+import io.cleave.server.log.chain.Znodes;
 import io.cleave.server.loss.NoLosses;
+import io.cleave.server.store.Backup;
+import io.cleave.server.store.Layout;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,6 +37,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.zookeeper.Op;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each node and each coordinator's term the shipped {@link BookieLogs}, wired as the server's roles wire them. */
@@ -41,6 +48,7 @@ final class RealLogs implements LogLayer {
     final LogMoments moments;
     final LogAudit audit;
     final HealthRule health;
+    final FakeBucket bucket;
 
     private final World world;
     final Setup setup;
@@ -53,6 +61,7 @@ final class RealLogs implements LogLayer {
     private final Map<Host, Logs> newestLogs = new HashMap<>();
     private Consumer<Host> onAppend = writer -> {};
     private boolean zoned;
+    int packsDropped;
 
     private RealLogs(Cluster cluster, Setup setup) {
         this.cluster = cluster;
@@ -60,6 +69,7 @@ final class RealLogs implements LogLayer {
         world = cluster.world;
         moments = new LogMoments(world);
         health = new HealthRule(this);
+        bucket = new FakeBucket(world);
         blocked = new BlockedRounds(world);
         zooKeeper = new FakeZooKeeper(world, cluster.wire);
         cluster.store.observe((before, commit) -> {
@@ -80,6 +90,17 @@ final class RealLogs implements LogLayer {
             return made.get(0);
         });
         return made.get(0);
+    }
+
+    /** Leaves the mark of a backup that is taken in no time. */
+    void backUp() {
+        Znodes store = zooKeeper.instant();
+        String path = new Layout(store.root()).newestBackup();
+        byte[] mark =
+                Backup.MARK_FORMAT.encode(new BackupMark(cluster.store.table().version(), world.now()));
+        boolean exists = store.get(path).join().isPresent();
+        var unused = store.transact(List.of(exists ? Op.setData(path, mark, -1) : store.creation(path, mark)));
+        audit.uploadRule.backUp(audit.allLedgers());
     }
 
     /** By node id. */
@@ -188,6 +209,7 @@ final class RealLogs implements LogLayer {
         logs.startRepair();
         logs.startShedding(bookie, new NoLosses());
         logs.startScrub(bookie);
+        logs.startUploads(bookie, (logId, table) -> PackTiers.of(logId) % 8 != 5);
         logs.startRetention(bookie, new NoLosses());
         return logs;
     }
@@ -205,7 +227,8 @@ final class RealLogs implements LogLayer {
                 process,
                 new ChainStore(zooKeeper.sessionOf(process), process),
                 new SimulatedAdds(newBookies(process, tables, true), newBookies(process, tables, true)),
-                newBookies(process, tables, false));
+                newBookies(process, tables, false),
+                setup.uploads() ? bucket.seenBy(process) : Bucket.NONE);
     }
 
     private Bookies newBookies(SimulatedProcess process, Supplier<Table> tables, boolean forWriting) {
