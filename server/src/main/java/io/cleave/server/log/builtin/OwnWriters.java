@@ -101,6 +101,7 @@ final class OwnWriters {
                 all.readsInFlight(),
                 all.unsyncedBytes(),
                 all.checksumBytes(),
+                all.cacheBytes(),
                 all.threads(),
                 all.chunkOrder());
     }
