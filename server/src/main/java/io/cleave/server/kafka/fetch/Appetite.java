@@ -41,6 +41,11 @@ public final class Appetite {
         return lastBytes * QUICK_NANOS / Math.max(QUICK_NANOS / 2, askedAtNanos - answeredAtNanos);
     }
 
+    /** Whether its last response was so large that waiting wouldn't make the next one cheaper. */
+    boolean isCatchingUp() {
+        return lastBytes >= usualBytes / 2;
+    }
+
     public void answered(long bytes, long nowNanos) {
         lastBytes = bytes;
         answeredAtNanos = nowNanos;

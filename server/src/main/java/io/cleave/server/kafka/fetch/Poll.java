@@ -35,6 +35,9 @@ final class Poll {
     /** A log that has since stalled is then found out by this poll, and not only by the next. */
     private static final long RECENT_PROOF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    private static final int FEW_SESSIONS = 16;
+    private static final CompletableFuture<Void> ALL_RECENT = CompletableFuture.completedFuture(null);
+
     private final FetchApi api;
     private final KafkaRequest request;
     private final Session session;
@@ -54,6 +57,9 @@ final class Poll {
     private final int minBytes;
     private final long waitNanos;
     private final Map<SessionCursor, PollResult> findings = new LinkedHashMap<>();
+
+    /** Null unless its reader is one of a possible crowd that keeps up. */
+    private final @Nullable LiveTurns turns;
 
     private @Nullable Future<?> timeout;
     private @Nullable NextResponse prepared;
@@ -88,6 +94,9 @@ final class Poll {
         this.finished = finished;
         incremental = asked.sessionEpoch() > 0;
         this.appetite = appetite;
+        turns = mode == FetchMode.LIVE && incremental && !appetite.isCatchingUp()
+                ? api.watches().turnsOn(timer)
+                : null;
         this.ahead = ahead;
         this.passedOver = passedOver;
         askedBytes = Math.max(0, Math.min(asked.maxBytes(), request.memory().responseBytesPerSecond()));
@@ -101,7 +110,24 @@ final class Poll {
     }
 
     void start() {
-        orFinish(this::advance);
+        orFinish(this::advanceInTurn);
+    }
+
+    /** A reader that cut its wait short has topics to add, and a handful of readers never has to wait. */
+    private void advanceInTurn() {
+        if (turns == null || outOfTime || !session.mayHaveDue() || api.watches().sessions() <= FEW_SESSIONS) {
+            advance();
+        } else if (turns.isFree()) {
+            advanceCharging(turns);
+        } else {
+            turns.await(() -> guarded(() -> advanceCharging(turns)));
+        }
+    }
+
+    private void advanceCharging(LiveTurns shared) {
+        long began = System.nanoTime();
+        advance();
+        shared.workedSince(began);
     }
 
     /** Ends the wait: time is up, or another request is waiting behind this one. */
@@ -227,7 +253,7 @@ final class Poll {
         if (timeout == null) {
             timeout = timer.schedule(Bugs.guarded(this::hurry), nanos, TimeUnit.NANOSECONDS);
         }
-        session.sleep(() -> thread.execute(this::advance));
+        session.sleep(() -> thread.execute(this::advanceInTurn));
     }
 
     private void look(List<SessionCursor> cursors) {
@@ -308,13 +334,16 @@ final class Poll {
         }
         int limitBytes = Math.min(askedBytes, adoptedBytes + reservedBytes);
         CompletableFuture<Void> reading = takeRecent(backlogs, (limitBytes - adoptedBytes) / 2, startNanos)
-                ? CompletableFuture.completedFuture(null)
+                ? ALL_RECENT
                 : new RecordReader(api.logs(), SystemClock.INSTANCE, thread, fetched, limitBytes).read(backlogs);
         var unused = reading.whenComplete(Bugs.guarded((read, failure) -> guarded(() -> {
             if (failure != null) {
                 throw new CompletionException(failure);
             }
             long now = System.nanoTime();
+            if (!reading.equals(ALL_RECENT)) {
+                topUp(backlogs, limitBytes, now);
+            }
             RequestMetrics.READS.recordShared(now - startNanos);
             appetite.answered(Appetite.isQuick(now - startNanos) ? PollResult.bytesOf(backlogs) : 0, now);
             send();
@@ -346,6 +375,18 @@ final class Poll {
             }
         }
         return tookAll;
+    }
+
+    /** A reader that has fallen a little behind the recent batches, as in a move, has read the log only up to them. */
+    private void topUp(List<PollResult> backlogs, int limitBytes, long nowNanos) {
+        int left = limitBytes - PollResult.bytesOf(backlogs);
+        for (PollResult topic : backlogs) {
+            if (topic.hasReachedRecent()) {
+                int before = topic.bytes();
+                topic.takeRecent(api.watches().recent, fetched, left, nowNanos);
+                left -= topic.bytes() - before;
+            }
+        }
     }
 
     private void send() {

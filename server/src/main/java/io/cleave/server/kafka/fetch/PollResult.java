@@ -45,6 +45,7 @@ final class PollResult {
     private int batches;
     private long firstOffset;
     private long nextOffset;
+    private long recentFrom = Long.MAX_VALUE;
     private boolean adopted;
     private boolean tooLarge;
 
@@ -232,7 +233,7 @@ final class PollResult {
     }
 
     CompletableFuture<List<BatchPlace>> locate(LogReader logs, long count, int maxBatches) {
-        return Objects.requireNonNull(view).locate(logs, offset, count, maxBatches);
+        return Objects.requireNonNull(view).locate(logs, offset, Math.min(count, recentFrom - offset), maxBatches);
     }
 
     CompletableFuture<List<StoredBatch>> copy(LogReader logs, int bytes) {
@@ -274,19 +275,31 @@ final class PollResult {
         nextOffset = first + count;
     }
 
-    /** Takes its whole backlog, if that is among the recent batches and fits the room. It is then read no further. */
+    /**
+     * Takes all that is left of its backlog, if that is among the recent batches and fits the room. It is then read no further. Otherwise
+     * it notes where those begin, since the log needn't be read beyond that.
+     */
     void takeRecent(RecentBatches recent, FetchedBytes memory, int roomBytes, long nowNanos) {
         if (view == null
                 || offset < view.deletedBefore()
                 || (view instanceof KeptView kept && offset < kept.tailStart())) {
             return;
         }
+        int room = Math.min(roomBytes, maxBytes - bytes());
         List<RecentBatches.Batch> found =
-                recent.between(cursor.hash(), view.life(), offset, end(), Math.min(roomBytes, maxBytes), nowNanos);
+                recent.lastOf(cursor.hash(), view.life(), nextOffset(), end(), room, nowNanos);
+        if (found.isEmpty() || found.get(0).offset != nextOffset()) {
+            recentFrom = found.isEmpty() ? Long.MAX_VALUE : found.get(0).offset;
+            return;
+        }
+        adopted = !hasRecords();
         for (int i = 0; i < found.size(); i++) {
             keep(found.get(i).offset, found.get(i).records, ByteBuffer.wrap(found.get(i).bytes), memory, 0);
         }
-        adopted = !found.isEmpty();
+    }
+
+    boolean hasReachedRecent() {
+        return error == Errors.NONE && hasRecords() && nextOffset == recentFrom;
     }
 
     boolean beginsLike(@Nullable PollResult other) {

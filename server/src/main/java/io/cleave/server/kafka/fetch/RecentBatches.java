@@ -95,8 +95,8 @@ final class RecentBatches {
         heldBytes = 0;
     }
 
-    /** Exactly the records from one offset to the other, in order, or nothing if they aren't all here or are over that size. */
-    List<Batch> between(long hash, long life, long from, long to, int mostBytes, long nowNanos) {
+    /** The whole batches between the two offsets, in order and without a gap. The last ends at the second, and the earliest may be missing. */
+    List<Batch> lastOf(long hash, long life, long from, long to, int mostBytes, long nowNanos) {
         Batch batch = newest.get(hash);
         while (batch != null && batch.end() > to) {
             batch = batch.previous;
@@ -112,12 +112,9 @@ final class RecentBatches {
                 break;
             }
             found.add(batch);
-            if (batch.offset == from) {
-                Collections.reverse(found);
-                return found;
-            }
         }
-        return List.of();
+        Collections.reverse(found);
+        return found;
     }
 
     private void drop(Batch oldest) {

@@ -146,6 +146,11 @@ final class Session {
         return taken;
     }
 
+    /** It may say so wrongly. */
+    boolean mayHaveDue() {
+        return !signalled.isEmpty() || !due.isEmpty();
+    }
+
     /** Whether {@link #takeDue} left any behind. */
     boolean hasMoreDue() {
         return !due.isEmpty();

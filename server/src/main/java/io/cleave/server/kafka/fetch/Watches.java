@@ -6,6 +6,7 @@ import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicStateResult;
+import io.netty.util.concurrent.EventExecutor;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -29,6 +30,7 @@ public final class Watches implements Broker.Watcher {
     private final CursorsByHash live = new CursorsByHash();
 
     private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
+    private final Map<EventExecutor, LiveTurns> turns = new ConcurrentHashMap<>();
     private final AtomicInteger cursors = new AtomicInteger();
 
     @Override
@@ -85,6 +87,14 @@ public final class Watches implements Broker.Watcher {
     long alignedWait(long fromNanos, long waitNanos) {
         long beat = BEAT_NANOS / (1 + sessions.size() / SESSIONS_PER_BEAT);
         return waitNanos < 4 * beat ? waitNanos : waitNanos - Math.floorMod(fromNanos + waitNanos, beat);
+    }
+
+    LiveTurns turnsOn(EventExecutor thread) {
+        return turns.computeIfAbsent(thread, first -> new LiveTurns(thread, System::nanoTime));
+    }
+
+    int sessions() {
+        return sessions.size();
     }
 
     int cursors() {

@@ -24,15 +24,15 @@ class RecentBatchesTest {
     }
 
     @Test
-    void itGetsNothingUnlessItCanHaveAll() {
+    void itGetsOnlyWholeBatchesThatLeadUpToThatEnd() {
         add(10, 12, 14);
 
-        assertThat(between(8, 14)).as("before the first").isEmpty();
-        assertThat(between(11, 14)).as("from within a batch").isEmpty();
+        assertThat(between(8, 14)).as("before the first").containsExactly(10L, 12L);
+        assertThat(between(11, 14)).as("from within a batch").containsExactly(12L);
         assertThat(between(10, 13)).as("to within a batch").isEmpty();
         assertThat(between(10, 18)).as("beyond the last").isEmpty();
-        assertThat(recent.between(HASH, LIFE, 10, 16, 3 * BYTES - 1, now)).isEmpty();
-        assertThat(recent.between(HASH, LIFE + 1, 10, 16, Integer.MAX_VALUE, now))
+        assertThat(recent.lastOf(HASH, LIFE, 10, 16, 3 * BYTES - 1, now)).hasSize(2);
+        assertThat(recent.lastOf(HASH, LIFE + 1, 10, 16, Integer.MAX_VALUE, now))
                 .isEmpty();
     }
 
@@ -50,8 +50,8 @@ class RecentBatchesTest {
                 now);
         add(8);
 
-        assertThat(between(0, 10)).isEmpty();
-        assertThat(between(4, 10)).isEmpty();
+        assertThat(between(0, 10)).containsExactly(8L);
+        assertThat(between(0, 6)).isEmpty();
         assertThat(between(8, 10)).containsExactly(8L);
     }
 
@@ -60,13 +60,13 @@ class RecentBatchesTest {
         recent.add(HASH, LIFE - 1, 0, 2, ByteBuffer.allocate(BYTES), now);
         add(2);
 
-        assertThat(between(0, 4)).isEmpty();
+        assertThat(between(0, 4)).containsExactly(2L);
     }
 
     @Test
     void theOldestGoWhenTheyTakeTooMuchOrAreTooOld() {
         add(0, 2, 4, 6, 8, 10, 12, 14, 16, 18);
-        assertThat(between(2, 6)).isEmpty();
+        assertThat(between(2, 6)).containsExactly(4L);
         assertThat(between(4, 8)).containsExactly(4L, 6L);
 
         now += RecentBatches.MAX_AGE_NANOS + 1;
@@ -80,7 +80,7 @@ class RecentBatchesTest {
     }
 
     private List<Long> between(long from, long to) {
-        return recent.between(HASH, LIFE, from, to, Integer.MAX_VALUE, now).stream()
+        return recent.lastOf(HASH, LIFE, from, to, Integer.MAX_VALUE, now).stream()
                 .map(batch -> batch.offset)
                 .toList();
     }
