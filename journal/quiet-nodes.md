@@ -42,6 +42,11 @@ node, where the full size has 37, so it can't show the third change.
 With the timers and the clocked reads alone, and the default linger, one owner's port woke 0.92 times for each append instead of 1.94 at 640 a second, and 0.59 instead of 1.31 at 5,000. That was one run on a busy machine.
 The two weren't timed apart. By arithmetic the timers were 1.56 wake-ups for each append, less those that fell into the same millisecond.
 
+At full size, in one run of each on different machines, the ports took 23.7 cores instead of 40.6, readers' requests 7.4 instead of 13.6, and all servers 103 instead of 120. Other changes of the same day were in the second run too.
+
+**The target of 40 cores is far off.** What is left follows the log's writes. Each costs about 1.1 ms of CPU in the owner and its bookies, of which no method has over 6%, and fewer of them would lengthen the wait. The compilers of 400 JVMs take 10 cores more.
+[One node on each machine](whole-machine.md) divides both.
+
 ## Options that weren't built
 
 | option | why not |
