@@ -58,7 +58,7 @@ final class Poll {
     private final long waitNanos;
     private final Map<SessionCursor, PollResult> findings = new LinkedHashMap<>();
 
-    /** Null unless its reader is one of a possible crowd that keeps up. */
+    /** Null unless its reader is one of a crowd that keeps up. */
     private final @Nullable LiveTurns turns;
 
     private @Nullable Future<?> timeout;
@@ -90,11 +90,12 @@ final class Poll {
         session = report.session();
         mode = report.mode();
         this.timer = timer;
-        this.thread = task -> request.on(thread, () -> orFinish(task));
+        this.thread = task -> request.on(thread, () -> takeStep(task));
         this.finished = finished;
         incremental = asked.sessionEpoch() > 0;
         this.appetite = appetite;
-        turns = mode == FetchMode.LIVE && incremental && !appetite.isCatchingUp()
+        boolean isInCrowd = mode == FetchMode.LIVE && api.watches().sessions() > FEW_SESSIONS;
+        turns = isInCrowd && incremental && !appetite.isCatchingUp()
                 ? api.watches().turnsOn(timer)
                 : null;
         this.ahead = ahead;
@@ -110,24 +111,24 @@ final class Poll {
     }
 
     void start() {
-        orFinish(this::advanceInTurn);
+        takeStep(this::advanceInTurn);
     }
 
-    /** A reader that cut its wait short has topics to add, and a handful of readers never has to wait. */
+    /** A reader that cut its wait short has topics to add. */
     private void advanceInTurn() {
-        if (turns == null || outOfTime || !session.mayHaveDue() || api.watches().sessions() <= FEW_SESSIONS) {
+        if (turns == null || outOfTime || !session.mayHaveDue() || turns.isFree()) {
             advance();
-        } else if (turns.isFree()) {
-            advanceCharging(turns);
         } else {
-            turns.await(() -> guarded(() -> advanceCharging(turns)));
+            turns.await(() -> request.guarded(() -> takeStep(this::advance)));
         }
     }
 
-    private void advanceCharging(LiveTurns shared) {
+    private void takeStep(Runnable step) {
         long began = System.nanoTime();
-        advance();
-        shared.workedSince(began);
+        orFinish(step);
+        if (turns != null) {
+            turns.workedSince(began);
+        }
     }
 
     /** Ends the wait: time is up, or another request is waiting behind this one. */
