@@ -57,8 +57,7 @@ public final class Watches implements Broker.Watcher {
         Set<Session> concerned = new HashSet<>();
         topics.forEach((found, result) -> {
             live.tell(found.hash(), cursor -> {
-                if (cursor.partition().matches(found.topic(), found.index(), found.life())) {
-                    cursor.show(result);
+                if (cursor.follows(found) && cursor.show(result)) {
                     concerned.add(cursor.session());
                 }
             });
