@@ -31,7 +31,7 @@ These alternated on an idle 32-core machine, with 12 s of warm-up. Relief was on
 The old code's first split came during the warm-up, and the new code's only in the ramp, so it met the load with half the cores. But the wrong guess was that a delivery's cost was the trouble. A reader comes back as soon as it has its answer.
 With 250 log writes a second, 200 readers ask for 50,000 answers a second, which is over two cores even if each holds one record. So the core is full at any rate, and cheaper answers only make more of them. That led to `LiveTurns`.
 
-RESULTS
+It has not been timed yet.
 
 ## Slow readers
 
