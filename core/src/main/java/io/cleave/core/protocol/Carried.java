@@ -15,7 +15,7 @@ public sealed interface Carried extends Message {
      * @param stream names one carrier partition's offsets
      * @param lossVersion as of the stream's start, or -1 from a build that doesn't say
      * @param ticket from the member's owner, or 0. With one, the member is created if need be, and given the mark.
-     * @param pieces begin with the first that the member hasn't confirmed
+     * @param mark with pieces, the member must have it already, or earlier pieces are still on their way. That needs format level 8
      */
     record Errand(
             String member,

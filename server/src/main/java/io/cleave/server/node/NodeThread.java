@@ -9,6 +9,8 @@ import io.cleave.core.node.Node;
 import io.cleave.core.node.serve.RequestHandler;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.ordering.Attempt;
+import io.cleave.core.protocol.Carried;
+import io.cleave.core.protocol.Fed;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.protocol.Relayed;
 import io.cleave.core.protocol.TopicOrder;
@@ -126,7 +128,9 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
             relaysTasks.add(task);
             wakeWithin(gathering ? RelaySender.LINGER_NANOS : 0, System.nanoTime());
         } else {
-            postForClient(task, 0);
+            // These wait for the log's next write anyway, as appends do.
+            boolean awaitsWrite = message instanceof Carried.Errands || message instanceof Fed.Offers;
+            postForClient(task, awaitsWrite && gathering ? lingerNanos : 0);
         }
     }
 

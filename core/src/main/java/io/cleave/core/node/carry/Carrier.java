@@ -204,6 +204,7 @@ final class Carrier {
                 store(asked.remove());
             }
         }
+        deliveries.send(state.log.formatLevel());
         answerDelivered(nowNanos);
         if (hasCursorToStore() && nowNanos >= cursorDueNanos) {
             cursorDueNanos = nowNanos + CURSOR_INTERVAL_NANOS;

@@ -4,13 +4,14 @@ import io.cleave.core.Invariant;
 import io.cleave.core.node.courier.Courier;
 import io.cleave.core.protocol.Carried;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.CarrierCursor;
 import io.cleave.core.topic.KeyedParts;
 import io.cleave.core.topic.Outcome;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +23,9 @@ import java.util.Queue;
  */
 final class Deliveries {
     private static final int FULL_ERRAND_BYTES = 1 << 20;
+
+    /** A member that is in nearly every batch would otherwise make each wait for two of its writes. */
+    private static final int MAX_ERRANDS_PER_MEMBER = 4;
 
     private static final class Batch {
         final long end;
@@ -43,17 +47,35 @@ final class Deliveries {
 
     private record Queued(Carried.Piece piece, Batch batch) {}
 
+    /** One member's unconfirmed pieces. */
+    private static final class Backlog {
+        final PartitionRef member;
+        final Deque<Queued> sent = new ArrayDeque<>(2);
+        final Deque<Queued> unsent = new ArrayDeque<>(2);
+
+        /** Oldest first. */
+        final Queue<Delivery> underWay = new ArrayDeque<>(2);
+
+        /** Since its last confirmation. It then has one errand at a time. */
+        boolean hasBeenRepeated;
+
+        boolean isDue;
+
+        Backlog(PartitionRef member) {
+            this.member = member;
+        }
+    }
+
     private final CarrierCursor stream;
     private final Courier<Carried.Errand, Carried.Reply> courier;
     private final Holdup holdup;
     private final Runnable whenCrowded;
     private final Queue<Batch> batches = new ArrayDeque<>();
 
-    /** By member. The first of each one's pieces are on their way. */
-    private final Map<PartitionRef, Queue<Queued>> unconfirmed = new HashMap<>();
+    private final Map<String, Backlog> unconfirmed = new HashMap<>();
 
-    /** Errands of earlier rounds are void. */
-    private int round;
+    /** Those that may have something to send. */
+    private final List<Backlog> due = new ArrayList<>();
 
     private boolean isStopped;
     private boolean hasGap;
@@ -134,9 +156,25 @@ final class Deliveries {
         voidErrands();
     }
 
+    /** Each member's new pieces go in one errand. */
+    void send(int formatLevel) {
+        // An earlier build would take an errand that has overtaken another.
+        int mostErrands = formatLevel < FormatLevel.EIGHTH ? 1 : MAX_ERRANDS_PER_MEMBER;
+        for (Backlog backlog : due) {
+            backlog.isDue = false;
+            if (!isStopped
+                    && !backlog.unsent.isEmpty()
+                    && backlog.underWay.size() < (backlog.hasBeenRepeated ? 1 : mostErrands)) {
+                courier.add(new Delivery(backlog));
+            }
+        }
+        due.clear();
+    }
+
     private void voidErrands() {
-        round++;
+        unconfirmed.values().forEach(backlog -> backlog.underWay.clear());
         unconfirmed.clear();
+        due.clear();
     }
 
     private void add(long offset, Batch batch) {
@@ -151,66 +189,18 @@ final class Deliveries {
     private void enqueue(long offset, Batch batch) {
         batch.unconfirmed = batch.parts.parts().size();
         for (KeyedParts.Part part : batch.parts.parts()) {
-            Queue<Queued> queue = unconfirmed.computeIfAbsent(part.member(), absent -> new ArrayDeque<>(1));
-            queue.add(new Queued(new Carried.Piece(offset, part.records(), part.maxTimestamp(), part.batch()), batch));
-            if (queue.size() == 1) {
-                send(part.member(), queue);
-            }
+            Backlog backlog = unconfirmed.computeIfAbsent(part.member().topic(), absent -> new Backlog(part.member()));
+            backlog.unsent.add(
+                    new Queued(new Carried.Piece(offset, part.records(), part.maxTimestamp(), part.batch()), batch));
+            makeDue(backlog);
         }
     }
 
-    private void send(PartitionRef member, Queue<Queued> queue) {
-        List<Carried.Piece> pieces = new ArrayList<>(1);
-        int bytes = 0;
-        for (Iterator<Queued> each = queue.iterator(); each.hasNext() && bytes < FULL_ERRAND_BYTES; ) {
-            Carried.Piece piece = each.next().piece;
-            pieces.add(piece);
-            bytes += piece.batch().length;
+    private void makeDue(Backlog backlog) {
+        if (!backlog.isDue) {
+            backlog.isDue = true;
+            due.add(backlog);
         }
-        Carried.Errand errand = errandFor(member, bytes, 0, 0, pieces);
-        int sentIn = round;
-        courier.add(new Courier.Trip<>() {
-            @Override
-            public Carried.Errand errand() {
-                return errand;
-            }
-
-            @Override
-            public boolean isWanted() {
-                return sentIn == round && !isStopped;
-            }
-
-            @Override
-            public void isRepeated() {
-                holdup.mustRepeat(errand);
-            }
-
-            @Override
-            public boolean accepts(Carried.Reply reply) {
-                if (reply.outcome() != Outcome.OK || reply.equals(Carried.Reply.TAKEN_BUT_CROWDED)) {
-                    whenCrowded.run();
-                }
-                boolean isFinal = reply.outcome() == Outcome.OK || reply.outcome() == Outcome.NO_SUCH_TOPIC;
-                if (isFinal && isWanted()) {
-                    answered(member, queue, pieces.size(), reply.outcome() == Outcome.OK);
-                }
-                return isFinal;
-            }
-        });
-    }
-
-    private void answered(PartitionRef member, Queue<Queued> queue, int pieces, boolean areTaken) {
-        for (int i = 0; i < pieces; i++) {
-            Batch batch = queue.remove().batch;
-            batch.unconfirmed--;
-            batch.obstacle = areTaken ? batch.obstacle : "their member " + member.topic() + " has been lost";
-        }
-        if (queue.isEmpty()) {
-            unconfirmed.remove(member);
-        } else {
-            send(member, queue);
-        }
-        advance();
     }
 
     private void advance() {
@@ -220,6 +210,86 @@ final class Deliveries {
             Batch batch = batches.remove();
             deliveredTo = batch.end;
             heapBytes -= batch.heapBytes;
+        }
+    }
+
+    /** A member's next pieces. It takes them only once it has those that were sent before. */
+    private final class Delivery implements Courier.Trip<Carried.Errand, Carried.Reply> {
+        private final Backlog backlog;
+        private final Carried.Errand errand;
+
+        Delivery(Backlog backlog) {
+            this.backlog = backlog;
+            long leastMark =
+                    backlog.sent.isEmpty() ? 0 : backlog.sent.getLast().piece.offset() + 1;
+            List<Carried.Piece> pieces = new ArrayList<>(1);
+            int bytes = 0;
+            while (!backlog.unsent.isEmpty() && bytes < FULL_ERRAND_BYTES) {
+                Queued next = backlog.unsent.remove();
+                backlog.sent.add(next);
+                pieces.add(next.piece);
+                bytes += next.piece.batch().length;
+            }
+            errand = errandFor(backlog.member, bytes, 0, leastMark, pieces);
+            backlog.underWay.add(this);
+        }
+
+        @Override
+        public Carried.Errand errand() {
+            return errand;
+        }
+
+        @Override
+        public boolean isWanted() {
+            return backlog.underWay.contains(this);
+        }
+
+        /** The oldest is repeated alone, since the others could overtake it again and again. */
+        @Override
+        public void isRepeated() {
+            holdup.mustRepeat(errand);
+            backlog.hasBeenRepeated = true;
+            Delivery oldest = backlog.underWay.element();
+            backlog.underWay.clear();
+            backlog.underWay.add(oldest);
+            while (backlog.sent.getLast().piece.offset() > oldest.lastOffset()) {
+                backlog.unsent.addFirst(backlog.sent.removeLast());
+            }
+        }
+
+        @Override
+        public boolean accepts(Carried.Reply reply) {
+            if (reply.outcome() != Outcome.OK || reply.equals(Carried.Reply.TAKEN_BUT_CROWDED)) {
+                whenCrowded.run();
+            }
+            boolean isFinal = reply.outcome() == Outcome.OK || reply.outcome() == Outcome.NO_SUCH_TOPIC;
+            if (isFinal && isWanted()) {
+                confirm(reply.outcome() == Outcome.OK);
+            }
+            return isFinal;
+        }
+
+        /** The answer holds for all earlier pieces too. */
+        private void confirm(boolean areTaken) {
+            while (isWanted()) {
+                backlog.underWay.remove();
+            }
+            while (!backlog.sent.isEmpty() && backlog.sent.element().piece.offset() <= lastOffset()) {
+                Batch batch = backlog.sent.remove().batch;
+                batch.unconfirmed--;
+                batch.obstacle = areTaken ? batch.obstacle : "their member " + errand.member() + " has been lost";
+            }
+            backlog.hasBeenRepeated = false;
+            if (!backlog.unsent.isEmpty()) {
+                makeDue(backlog);
+            } else if (backlog.sent.isEmpty()) {
+                unconfirmed.remove(errand.member());
+            }
+            advance();
+        }
+
+        private long lastOffset() {
+            return errand.pieces().get(errand.pieces().size() - 1).offset();
         }
     }
 }

@@ -35,6 +35,9 @@ public final class ErrandServer<E, R> {
         if (handler.isStalled()) {
             return;
         }
+        if (errands.size() > 1) {
+            handler.prefetch(errands.stream().mapToLong(hash).toArray());
+        }
         handler.submit(new ClientRequest<>(Broker.NO_RING, clock.nanos(), errands, askAgain, answer) {
             @Override
             long hashOf(E errand) {

@@ -145,6 +145,9 @@ public final class MemberHandler {
         if (predatesALoss(errand) && (topic == null || CarrierMarks.of(topic, errand.stream()) == CarrierMarks.NONE)) {
             return Carried.Reply.of(Outcome.NO_SUCH_TOPIC);
         }
+        if (topic != null && CarrierMarks.of(topic, errand.stream()) < errand.mark()) {
+            return ASK_AGAIN;
+        }
         for (Carried.Piece piece : errand.pieces()) {
             if (topic == null || piece.offset() < CarrierMarks.of(topic, errand.stream())) {
                 continue;

@@ -213,6 +213,10 @@ public final class RequestHandler {
         state.topics.prefetch(appends);
     }
 
+    void prefetch(long[] hashes) {
+        state.topics.prefetch(hashes, hashes.length);
+    }
+
     public Crowding crowding() {
         return waiting.crowding(nowNanos);
     }
