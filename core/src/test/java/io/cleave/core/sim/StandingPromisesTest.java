@@ -225,6 +225,26 @@ class StandingPromisesTest {
     }
 
     @Test
+    void anErrandThatOvertakesAnotherLeavesNoGap() {
+        Pair.run(p -> {
+            p.append();
+            List<Appended> told = new ArrayList<>();
+            var errands = p.hold(packet -> packet.message() instanceof Carried.Errands);
+            for (int batch = 1; batch <= 2; batch++) {
+                p.send(told::add);
+                p.s.world.runFor(30 * MS);
+                assertThat(errands).hasSize(batch);
+            }
+            p.s.loseNothing();
+            p.s.wire.send(errands.get(1));
+            p.s.world.runFor(3 * SECOND);
+
+            assertThat(told).extracting(Appended::outcome).containsExactly(Outcome.OK, Outcome.OK);
+            assertThat(p.clients.read(p.number)).hasSize(3);
+        });
+    }
+
+    @Test
     void aLowerSizeLimitHoldsForTheNextBatch() {
         Pair.run(p -> {
             p.append();

@@ -135,7 +135,7 @@ final class Feeder {
                             || (othersAreBusy && nowNanos < place.restsUntilNanos)
                             || site.state().unfed.newcomers.contains(topic)
                     ? null
-                    : new Stretch(place, topic, fed, site.lossVersion() > 0);
+                    : new Stretch(place, topic, fed, site.state());
             if (stretch == null || stretch.isEmpty()) {
                 passed.add(place);
             } else {
@@ -313,6 +313,8 @@ final class Feeder {
         Topic topic = site.state().served(place.hash);
         if (topic != null && site.state().unfed.owes(topic)) {
             queue.add(place.hash, Math.max(0, bytes - fedBytes), nowNanos).restsUntilNanos = place.restsUntilNanos;
+        } else {
+            site.state().unfed.inHand.forget(place.hash);
         }
     }
 }

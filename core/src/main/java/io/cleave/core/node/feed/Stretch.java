@@ -21,6 +21,7 @@ import io.cleave.core.topic.TopicView;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +36,10 @@ final class Stretch {
     private final Topic topic;
     private final FedOffset fed;
     private final long from;
-    private final OwedRecords owed;
-    private final TopicView logged;
+
+    /** Null if its batches were in hand. */
+    private final @Nullable OwedRecords owed;
+
     private final List<StoredBatch> batches = new ArrayList<>(1);
 
     /** What lies before it has gone. */
@@ -51,29 +54,41 @@ final class Stretch {
     private boolean passesOverRecords;
     private @Nullable Throwable failure;
 
-    Stretch(UnfedQueue.Place place, Topic topic, FedOffset fed, boolean hasHadLosses) {
+    Stretch(UnfedQueue.Place place, Topic topic, FedOffset fed, OwnerState state) {
         this.place = place;
         this.topic = topic;
         this.fed = fed;
         member = topic.ref();
         from = fed.fedTo();
-        owed = new OwedRecords(topic, fed.owedFrom(), hasHadLosses);
-        logged = owed.logged();
+        if (from >= fed.owedFrom() && topic.openTransactions().isEmpty()) {
+            for (StoredBatch batch : state.unfed.inHand.from(member, from)) {
+                if (readBytes < Draft.FULL_BYTES) {
+                    batches.add(batch);
+                    readBytes += batch.batch().length;
+                }
+            }
+        }
+        owed = batches.isEmpty() ? new OwedRecords(topic, fed.owedFrom(), state.firstSettingsVersion() > 0) : null;
         readFrom = from;
-        readTo = from;
+        readTo = batches.isEmpty() ? from : batches.get(batches.size() - 1).end();
         to = from;
-        if (from < logged.stable()) {
+        if (!isEmpty()) {
             fed.beginCopy();
         }
     }
 
+    /** If so, nothing needs to be read, and no batch is compressed. */
+    boolean isInHand() {
+        return owed == null;
+    }
+
     /** Also while all that is unfed lies behind an open transaction. */
     boolean isEmpty() {
-        return from >= logged.stable();
+        return owed != null && from >= owed.logged().stable();
     }
 
     long estimatedBytes() {
-        return logged.estimatedBytesFrom(from);
+        return owed == null ? readBytes : owed.logged().estimatedBytesFrom(from);
     }
 
     boolean isCurrent(OwnerState state) {
@@ -86,7 +101,7 @@ final class Stretch {
 
     /** Whether records that it has found gone may only have been moved. */
     boolean mayBeMistaken(OwnerState state) {
-        return passesOverRecords && !(state.served(member.hash()) == topic && owed.isCurrent());
+        return passesOverRecords && !(state.served(member.hash()) == topic && owed().isCurrent());
     }
 
     boolean hasAdvanced() {
@@ -127,8 +142,9 @@ final class Stretch {
                 return true;
             }
         };
+        TopicView logged = owed().logged();
         double bytesPerRecord = (double) logged.bytesAppended() / logged.end();
-        if (owed.isOnlyInArchive(from)) {
+        if (owed().isOnlyInArchive(from)) {
             return CompletableFuture.completedFuture(new BatchPass.Run(List.of(), bytesPerRecord, 0, receiver));
         }
         return logged.locate(
@@ -148,20 +164,24 @@ final class Stretch {
         Throwable cause = failure;
         boolean isSettled = cause != null
                 ? !LostEntryException.isGoneForGood(cause)
-                : !owed.isOnlyInArchive(from) && batches.stream().allMatch(batch -> isPlain(batch, format));
+                : !owed().isOnlyInArchive(from) && batches.stream().allMatch(batch -> isPlain(batch, format));
         if (isSettled) {
             readTo = batches.isEmpty() ? from : batches.get(batches.size() - 1).end();
             return CompletableFuture.completedFuture(null);
         }
         batches.clear();
-        return owed.read(logs, format, from, (int) Math.min(Math.max(readBytes, estimatedBytes()), Draft.FULL_BYTES))
+        return owed().read(logs, format, from, (int) Math.min(Math.max(readBytes, estimatedBytes()), Draft.FULL_BYTES))
                 .thenAccept(this::take);
     }
 
     private boolean isPlain(StoredBatch batch, BatchFormat format) {
         return !format.isMarker(batch)
                 && format.transactionalProducerOf(batch) == Append.NO_PRODUCER
-                && batch.end() <= logged.stable();
+                && batch.end() <= owed().logged().stable();
+    }
+
+    private OwedRecords owed() {
+        return Objects.requireNonNull(owed);
     }
 
     private void take(Reading found) {

@@ -11,8 +11,10 @@ import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TopicId;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.CarrierMarks;
 import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.StoredBatch;
 import io.cleave.core.topic.Topic;
 import org.jspecify.annotations.Nullable;
 
@@ -157,7 +159,12 @@ public final class MemberHandler {
             }
             // No entry ends between the mark and its batch.
             CarrierMarks.raise(topic, errand.stream(), piece.offset() + 1, state.log);
-            handler.add(Append.copied(topic.ref(), piece.records(), piece.maxTimestamp(), piece.batch()), topic, local);
+            Appended stored = handler.add(
+                    Append.copied(topic.ref(), piece.records(), piece.maxTimestamp(), piece.batch()), topic, local);
+            boolean isFed = stored.addedByCopies() > 0;
+            if (isFed && stored.appendTime() == Appended.NO_TIME) {
+                state.unfed.inHand.add(topic.ref(), new StoredBatch(stored.offset(), piece.records(), piece.batch()));
+            }
         }
         return state.unfed.holdsBack(errand.member()) ? Carried.Reply.TAKEN_BUT_CROWDED : OK;
     }

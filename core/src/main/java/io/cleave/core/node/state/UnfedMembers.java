@@ -50,6 +50,8 @@ public final class UnfedMembers {
     /** Members that had records when they were enrolled. They aren't fed until the caller has found their starts, and taken them out. */
     public final Set<Topic> newcomers = new LinkedHashSet<>();
 
+    public final BatchesInHand inHand = new BatchesInHand();
+
     private final OwnerState state;
     private List<Feed> feeds = List.of();
     private int generation;
@@ -66,6 +68,7 @@ public final class UnfedMembers {
         if (afterLoss || !fed.equals(feeds.stream().map(feed -> feed.family).toList())) {
             feeds = fed.stream().map(Feed::new).toList();
             woken.clear();
+            inHand.clear();
             generation++;
         }
     }
