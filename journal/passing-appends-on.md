@@ -83,8 +83,23 @@ Independent testing ran 18 producers and five groups of five libraries on four n
 | 103, with gossip delayed by 2 s | The same, with waits of up to 1.1 s. |
 | 13 kills, pauses, stops and cuts in mid-move | No confirmed record was lost, and idempotent producers were exact. The others repeated and reordered records, and `acks=0` lost up to 13%. |
 
+## The split's second
+
+The new hand-over changed nothing by itself. The busiest threads of the worst moments showed two causes, and both were removed together. `stock-split` ran with `duration=20s` on an idle machine of 32 cores. Each row is one run, in ms.
+
+| build | worst second | longest wait | the slowest tenth's wait at the cutover | the split's pause |
+| --- | ---: | ---: | ---: | ---: |
+| the new hand-over | 108 | 221 | 108 to 124 for 120 ms | 7 |
+| with a rehearsal of lanes in the warm-up | 67 | 183 | 51 to 76 for 120 ms | 12 |
+| and Java's nudges spread over 5 s | 53 | 61 | 20 to 27 for 200 ms | 8 |
+
+The first cause was cold code, as guessed. The second was that all 16 producers were nudged at the cutover, and asked about their 2,400 topics together. Their appends' answers wait behind that one, and the owners look the topics up while they adopt them.
+In the last run the worst second's waits were the load generator's: it was 34 to 48 ms late twice, while the nodes answered in 10 ms. **The target of 20 ms is still missed**, and the nodes' own 27 ms would miss it too. Compilers kept the peers' threads waiting for a core for a third of that time.
+
+On the first form of the new hand-over, `PassingSimulationTest` failed 12 of 29 seeds, since a destination that had its seal never served. On the form that became the default, 200 seeds passed.
+
 ## What comes next
 
-1. Profile the split's second, and rehearse a lane in the warm-up if the guess holds.
+1. Repeat that measurement, once the generator keeps up.
 2. Time librdkafka on 12 and 30 nodes. Try TLS, a saturating producer, many producers with one id, and an upgrade. kafka-python 2.3 has been tested only with requests like its own.
 3. A frozen process still holds its direct clients for their whole timeout. Only something outside it can close its sockets. A helper that is given a copy of each over a Unix socket could shut them down without any privilege, but Java 17 can't pass descriptors without native code.
