@@ -12,7 +12,6 @@ import io.cleave.core.protocol.Fed;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.Family;
-import io.cleave.core.table.Policy;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.Outcome;
@@ -148,8 +147,6 @@ class WaitingFamilyTest {
 
         Crowd(Scenario s) {
             this.s = s;
-            // It would relieve their owner of the carriers, whose sharing of one node's memory is what is tested.
-            s.ask(new OperatorRequest.SetPolicy(Policy.OFF, "operator"));
             owner = s.cluster.nodes.get(0);
             far = s.cluster.nodes.get(1);
             member = memberOn(s, far);
