@@ -126,7 +126,7 @@ final class BatchSource {
         long[] next = {from};
         return Futures.repeatWhile(
                         () -> !left.isEmpty() && isWanted.test(next[0]),
-                        () -> readSegment(left.remove(), next[0], isWanted, chunk -> {
+                        () -> readNext(left, next[0], isWanted, chunk -> {
                             next[0] = chunk.end();
                             return sink.take(chunk);
                         }),
@@ -134,20 +134,29 @@ final class BatchSource {
                 .thenCompose(done -> readTail(Math.max(from, view.tailStart()), isWanted, sink));
     }
 
+    /** Segments of one block each are read together, since a pass may go through thousands of them many times. */
+    private CompletableFuture<Void> readNext(Queue<Extent> segments, long from, LongPredicate isWanted, Sink sink) {
+        List<Extent> blocks = new ArrayList<>();
+        while (!segments.isEmpty()
+                && segments.element().level() == Extent.BLOCK
+                && !segments.element().isGap()) {
+            blocks.add(segments.remove());
+        }
+        return blocks.isEmpty()
+                ? readSegment(segments.remove(), from, isWanted, sink)
+                : read(blocks, from, isWanted, sink);
+    }
+
+    private CompletableFuture<Void> read(List<Extent> blocks, long from, LongPredicate isWanted, Sink sink) {
+        Queue<Extent> left = new ArrayDeque<>(blocks);
+        return read(from, next -> !left.isEmpty() && isWanted.test(next), next -> nextOf(left, next), sink);
+    }
+
     CompletableFuture<Void> readSegment(Extent segment, long from, LongPredicate isWanted, Sink sink) {
         return ifLost(
                         archive.blocksFrom(List.of(segment), from, Long.MAX_VALUE),
                         () -> CompletableFuture.completedFuture(List.of(segment)))
-                .thenComposeAsync(
-                        blocks -> {
-                            Queue<Extent> left = new ArrayDeque<>(blocks);
-                            return read(
-                                    from,
-                                    next -> !left.isEmpty() && isWanted.test(next),
-                                    next -> nextOf(left, next),
-                                    sink);
-                        },
-                        site.worker());
+                .thenComposeAsync(blocks -> read(blocks, from, isWanted, sink), site.worker());
     }
 
     CompletableFuture<Void> readTail(long from, LongPredicate isWanted, Sink sink) {
