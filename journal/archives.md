@@ -78,6 +78,7 @@ Until a topic is kept, a node sends no report, expiry makes no commit, and no re
 
 - `ErasureSimulationTest#faults*` failed for 2 of 100 seeds, through [a bug](bugs/unsecured-topic-outlasts-retention.md) that is fixed.
 - `KeptSimulationTest` waits 90 s for the last tombstones to go. One seed of 300 needed 104 s at one commit, with passes that read a batch at a time. The wait before it excuses such round trips, and this one doesn't. The bound was left as it is.
+  Of about 850 seeds the slowest took 83 s. It had 9,700 records in segments of one batch each, and room for four keys, so each pass took a round trip for each batch up to 17 times. A pass now reads such segments together, and that seed takes 31 s.
 - `LossSimulationTest#restoresLosses*` failed for a seed in which `OtherCopies` read beyond the end of a log that a restore had cut short. The model took that for an error, where the real log says that the entry is lost. The seed passes with that answer, which the model now gives.
 
 ## A million compacted topics
