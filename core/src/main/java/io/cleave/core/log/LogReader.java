@@ -9,8 +9,8 @@ public interface LogReader {
     /** A whole entry, which the caller knows to be durable. */
     CompletableFuture<byte[]> readEntry(long logId, long entry);
 
-    /** As {@link #readEntry}, for a run of entries that have become durable within the last moments. */
-    default List<CompletableFuture<byte[]>> readFreshEntries(long logId, long first, int count) {
+    /** As {@link #readEntry}, for a run of entries that are small, or have become durable within the last moments. */
+    default List<CompletableFuture<byte[]>> readEntries(long logId, long first, int count) {
         return LongStream.range(first, first + count)
                 .mapToObj(entry -> readEntry(logId, entry))
                 .toList();

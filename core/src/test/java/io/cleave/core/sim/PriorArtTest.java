@@ -20,9 +20,11 @@ import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.TopicAction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Bugs that other systems have had, each replayed against Cleave. The comments name the reports. */
@@ -138,16 +140,29 @@ class PriorArtTest {
 
     /** oxia-db/oxia#1253. */
     @ParameterizedTest
-    @EnumSource(names = {"CHUNK_SENT", "CAUGHT_UP", "CUTOVER", "SEAL_ASKED", "SEALED"})
-    void bug15_aTopicDeletedInMidSplitStaysDeleted(ProtocolStep moment) {
+    @CsvSource({
+        "CHUNK_SENT, true",
+        "CAUGHT_UP, true",
+        "CUTOVER, true",
+        "SEAL_ASKED, true",
+        "CAUGHT_UP, false",
+        "CUTOVER, false",
+        "SEAL_ASKED, false",
+        "SEALED, false"
+    })
+    void bug15_aTopicDeletedInMidSplitStaysDeleted(ProtocolStep moment, boolean isPulled) {
         Scenario.busy(s -> {
-            if (moment == ProtocolStep.CHUNK_SENT) {
+            if (isPulled) {
                 s.startPulledSplit(0, true);
             } else {
                 s.startSplit(0, false);
             }
             String topic = s.spareTopicIn(s.child().range());
             s.manage(s.source(), TopicAction.CREATE, topic);
+            if (isPulled && moment.compareTo(ProtocolStep.CUTOVER) >= 0) {
+                s.world.runFor(SECOND / 2);
+                s.cluster.leader().request(new OperatorRequest.Hold(s.split().id(), false, "operator"), answer -> {});
+            }
             s.runTo(moment);
 
             if (s.delete(s.source(), topic) == Outcome.NOT_OWNER) {
@@ -177,14 +192,20 @@ class PriorArtTest {
     void bug16_aSplitIsCompletedWhoeverDiesAtWhicheverStep(ProtocolStep moment) {
         List<Function<Scenario, Host>> victims =
                 List.of(Scenario::source, Scenario::destination, s -> s.cluster.leader());
-        victims.forEach(victim -> Scenario.busy(s -> {
-            s.startSplitThatReaches(moment);
-            s.runTo(moment);
+        List<Consumer<Scenario>> starts = new ArrayList<>(List.of(s -> s.startSplitThatReaches(moment)));
+        if (moment != ProtocolStep.PROGRESS_RECORDED && moment != ProtocolStep.SEALED) {
+            starts.add(s -> s.startPulledSplit(0, false));
+        }
+        for (Consumer<Scenario> start : starts) {
+            victims.forEach(victim -> Scenario.busy(s -> {
+                start.accept(s);
+                s.runTo(moment);
 
-            victim.apply(s).crash();
+                victim.apply(s).crash();
 
-            s.awaitPhase(Phase.DONE);
-        }));
+                s.awaitPhase(Phase.DONE);
+            }));
+        }
     }
 
     /** HBASE-5986. */

@@ -216,9 +216,25 @@ class BulkReadTest {
         });
     }
 
+    @Test
+    void aReplayReadsRunsOfSmallEntriesFromTheDisksAndLargeOnesSingly() {
+        BookieLogs heir = reader(STRANGER);
+        checkFresh(heir, log, ENTRIES);
+
+        LogCluster.eventually().untilAsserted(() -> {
+            holdSingleReads();
+            List<CompletableFuture<byte[]>> run = heir.readEntries(log.id, 0, 200);
+            try {
+                assertThat(run.get(199)).succeedsWithin(Duration.ofSeconds(1)).isEqualTo(log.entry(199));
+            } finally {
+                IntStream.range(0, STRANGER).forEach(node -> cluster.gate(node).release());
+            }
+        });
+    }
+
     private void checkFresh(BookieLogs follower, WrittenLog followed, int count) {
         long next = followed.appended - count;
-        for (CompletableFuture<byte[]> entry : follower.readFreshEntries(followed.id, next, count)) {
+        for (CompletableFuture<byte[]> entry : follower.readEntries(followed.id, next, count)) {
             assertThat(entry).succeedsWithin(Duration.ofSeconds(30));
             wrongRecords.addAndGet(Arrays.equals(entry.join(), followed.entry(next++)) ? 0 : 1);
         }

@@ -10,12 +10,26 @@ final class ReadWindow {
 
     static final int NARROWEST = 16;
 
+    private static final int ENTRIES_AVERAGED = 32;
+
     private volatile int reads = WIDEST;
     private volatile boolean isClosed;
+
+    /** Belongs to the thread that replays. Until entries have come, they are taken to be large. */
+    private int recentEntryBytes = 64 << 10;
+
     private int followersReads = NARROWEST;
 
     int reads() {
         return reads;
+    }
+
+    int recentEntryBytes() {
+        return recentEntryBytes;
+    }
+
+    void hasRead(int entryBytes) {
+        recentEntryBytes += (entryBytes - recentEntryBytes) / ENTRIES_AVERAGED;
     }
 
     /** Each such read may be twice as fast as the last, so a follower catches up with any writer that an heir could. */

@@ -14,14 +14,18 @@ record Replayer(LogReader logs, Executor background) {
     /** About what the busiest log writes between two reads of its follower. */
     private static final int MAX_FRESH_ENTRIES = 256;
 
+    /** Entries that are smaller on average cost more to ask for than to send, so they are asked for in runs. */
+    private static final int SMALL_ENTRY_BYTES = 16 << 10;
+
+    private static final int RUNS_AT_ONCE = 3;
+
     /** As {@link #advance}, for a replay that is usually only a moment behind. */
     CompletableFuture<Replay> keepUp(Replay sofar, long end) {
         long from = sofar.next();
         if (from == 0 || end <= from || end - from > MAX_FRESH_ENTRIES) {
             return advance(sofar, end);
         }
-        return applyFrom(
-                sofar, new ArrayDeque<>(logs.readFreshEntries(sofar.logId(), from, (int) (end - from))), from, end);
+        return applyFrom(sofar, new ArrayDeque<>(logs.readEntries(sofar.logId(), from, (int) (end - from))), from, end);
     }
 
     /**
@@ -70,6 +74,7 @@ record Replayer(LogReader logs, Executor background) {
     private static void apply(Replay replay, long entry, byte[] bytes) {
         try {
             replay.apply(entry, bytes);
+            replay.window.hasRead(bytes.length);
         } catch (RuntimeException halfApplied) {
             replay.clear();
             throw halfApplied;
@@ -78,8 +83,15 @@ record Replayer(LogReader logs, Executor background) {
 
     /** {@code reads} are of the entries from {@code from} on. */
     private void readMore(Replay replay, Deque<CompletableFuture<byte[]>> reads, long from, long end) {
-        while (reads.size() < replay.window.reads() && from + reads.size() < end) {
-            reads.add(logs.readEntry(replay.logId(), from + reads.size()));
+        int window = replay.window.reads();
+        boolean inRuns = replay.window.recentEntryBytes() < SMALL_ENTRY_BYTES;
+        while (reads.size() <= (inRuns ? (RUNS_AT_ONCE - 1) * window : window - 1) && from + reads.size() < end) {
+            long next = from + reads.size();
+            if (inRuns) {
+                reads.addAll(logs.readEntries(replay.logId(), next, (int) Math.min(window, end - next)));
+            } else {
+                reads.add(logs.readEntry(replay.logId(), next));
+            }
         }
     }
 }

@@ -190,7 +190,8 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     public CompletableFuture<Long> knownDurableBeyond(long logId, long entries) {
         return CompletableFuture.completedFuture(chains.remembered(logId))
                 .thenComposeAsync(chain -> DurableProbe.of(chain, reading), reading.loop())
-                .thenCompose(end -> entries > 0 && end > entries ? CompletableFuture.completedFuture(end) : knownDurable(logId));
+                .thenCompose(end ->
+                        entries > 0 && end > entries ? CompletableFuture.completedFuture(end) : knownDurable(logId));
     }
 
     @Override
@@ -205,9 +206,8 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     }
 
     @Override
-    public List<CompletableFuture<byte[]>> readFreshEntries(long logId, long first, int count) {
-        return reads.freshEntries(logId, first, count)
-                .orElseGet(() -> Logs.super.readFreshEntries(logId, first, count));
+    public List<CompletableFuture<byte[]>> readEntries(long logId, long first, int count) {
+        return reads.entries(logId, first, count).orElseGet(() -> Logs.super.readEntries(logId, first, count));
     }
 
     @Override

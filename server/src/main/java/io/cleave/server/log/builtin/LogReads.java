@@ -76,8 +76,8 @@ final class LogReads implements AutoCloseable {
     }
 
     /** Empty unless it reads in bulk. */
-    Optional<List<CompletableFuture<byte[]>>> freshEntries(long logId, long first, int count) {
-        return Optional.ofNullable(bulk).map(reader -> reader.readFreshEntries(logId, first, count));
+    Optional<List<CompletableFuture<byte[]>>> entries(long logId, long first, int count) {
+        return Optional.ofNullable(bulk).map(reader -> reader.readEntries(logId, first, count));
     }
 
     CompletableFuture<byte[]> record(RecordPosition position) {

@@ -10,6 +10,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,12 +51,18 @@ final class FreshEntries implements AutoCloseable {
         shrinkTo(maxBytes);
     }
 
-    /** Delivers the order's entries up to the first that isn't here. They stay, since the log may have further followers. */
-    void serve(RecordOrder order, RecordOrder.Delivery delivery) {
+    /**
+     * Delivers the order's entries, which stay, since the log may have further followers.
+     *
+     * @param elsewhere delivers one that isn't here. It returns null if the order goes on
+     */
+    void serve(RecordOrder order, RecordOrder.Delivery delivery, Function<EntryKey, @Nullable End> elsewhere) {
         noteOrder(order.ledgers()[0]);
         End end = null;
         for (int index = 0; end == null && index < order.wanted(); index++) {
-            end = deliver(new EntryKey(order.ledgers()[index], order.ids()[index]), delivery);
+            EntryKey key = new EntryKey(order.ledgers()[index], order.ids()[index]);
+            ByteBuf entry = retain(key);
+            end = entry == null ? elsewhere.apply(key) : deliver(key, entry, delivery);
         }
         delivery.ended(end == null ? End.ENOUGH : end);
     }
@@ -66,12 +73,8 @@ final class FreshEntries implements AutoCloseable {
         shrinkTo(0);
     }
 
-    /** Null if the order goes on. */
-    private @Nullable End deliver(EntryKey key, RecordOrder.Delivery delivery) {
-        ByteBuf entry = retain(key);
-        if (entry == null) {
-            return End.LACKING;
-        }
+    /** Checks a stored entry, and releases it. Null if the order goes on. */
+    static @Nullable End deliver(EntryKey key, ByteBuf entry, RecordOrder.Delivery delivery) {
         try {
             ByteBuf payload = Envelope.stored(key.ledgerId()).unwrap(key.entry(), entry);
             if (payload == null) {

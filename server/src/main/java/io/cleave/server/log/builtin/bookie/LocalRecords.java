@@ -2,9 +2,12 @@ package io.cleave.server.log.builtin.bookie;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cleave.server.log.builtin.disk.EntryStore;
+import io.cleave.server.log.builtin.disk.FileLocation;
+import io.cleave.server.log.builtin.disk.ReadAheadBuffer;
 import io.cleave.server.log.builtin.wire.LogResources;
 import io.cleave.server.log.builtin.wire.RecordOrder;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -16,6 +19,9 @@ public final class LocalRecords implements AutoCloseable {
     private static final int MAX_RECORDS = 1 << 21;
 
     private static final int LEAST_COST = 256;
+
+    /** For one order of whole entries. Large ones are better read singly, at a pace that suits the link. */
+    private static final int ENTRY_BYTES_FROM_DISK = 4 << 20;
 
     private final Semaphore room = new Semaphore(MAX_RECORDS);
     private final ThreadPoolExecutor threads;
@@ -42,13 +48,31 @@ public final class LocalRecords implements AutoCloseable {
         int cost = Math.max(LEAST_COST, order.size());
         if (!threads.isShutdown() && room.tryAcquire(cost)) {
             Runnable finished = () -> room.release(cost);
-            Runnable fromMemory = () -> {
-                finished.run();
-                fresh.serve(order, delivery);
-            };
-            threads.execute(order.isForFreshEntries() ? fromMemory : new DiskPass(parts, order, delivery, finished));
+            threads.execute(
+                    order.isForEntries()
+                            ? () -> serveEntries(order, delivery, finished)
+                            : new DiskPass(parts, order, delivery, finished));
         } else {
             delivery.ended(RecordOrder.End.UNAVAILABLE);
+        }
+    }
+
+    private void serveEntries(RecordOrder order, RecordOrder.Delivery delivery, Runnable finished) {
+        finished.run();
+        long[] bytesLeft = {ENTRY_BYTES_FROM_DISK};
+        try (ReadAheadBuffer visit = parts.store().beginVisit()) {
+            fresh.serve(order, delivery, key -> {
+                try {
+                    FileLocation place =
+                            parts.store().find(key.ledgerId(), key.entry()).orElse(null);
+                    bytesLeft[0] -= place == null ? 0 : place.length();
+                    return place == null || bytesLeft[0] < 0
+                            ? RecordOrder.End.LACKING
+                            : FreshEntries.deliver(key, parts.store().read(visit, place), delivery);
+                } catch (IOException | RuntimeException e) {
+                    return RecordOrder.End.LACKING;
+                }
+            });
         }
     }
 

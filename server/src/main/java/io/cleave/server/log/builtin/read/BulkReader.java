@@ -60,9 +60,9 @@ public final class BulkReader {
         return gathered.read(position);
     }
 
-    /** For a log's follower. */
-    public List<CompletableFuture<byte[]>> readFreshEntries(long logId, long first, int count) {
-        return new FreshRead(this, logId, first, count).start();
+    /** For a replay. */
+    public List<CompletableFuture<byte[]>> readEntries(long logId, long first, int count) {
+        return new EntryRun(this, logId, first, count).start();
     }
 
     /** Reads the log's chain and connects to its newest bookies, so that a first real read needn't. */
@@ -119,6 +119,22 @@ public final class BulkReader {
     @Nullable
     Source choose(Ledger ledger, RecordPosition position, Set<Source> excluded) {
         return copies.choose(ledger, position.entry(), excluded, loop.nanos());
+    }
+
+    /** As {@link #ledgerOf}, and null too if the chain says that the entry has expired, or that the ledger has lost any. */
+    @Nullable
+    Ledger wholeLedgerOf(RecordPosition position) {
+        Ledger ledger = ledgerOf(position);
+        boolean isKept =
+                position.entry() >= chains.borrowed().newest(position.logId()).firstKept();
+        return ledger != null && isKept && ledger.holes().isEmpty() ? ledger : null;
+    }
+
+    /** As {@link #choose}, but a copy that repair has yet to look at will do too. A failed node's last ledger has only such. */
+    @Nullable
+    Source chooseAny(Ledger ledger, RecordPosition position, Set<Source> excluded) {
+        Source checked = choose(ledger, position, excluded);
+        return checked != null ? checked : copies.choose(ledger, -1, excluded, loop.nanos());
     }
 
     /** The most that one order should ask of it. */

@@ -67,7 +67,7 @@ final class OrderQueue {
             this.order = order;
             this.delivery = delivery;
             long expected = (long) order.wanted() * order.recordBytes();
-            bytes = expected <= SMALL_BYTES || order.isForFreshEntries() ? 0 : expected;
+            bytes = expected <= SMALL_BYTES || order.isForEntries() ? 0 : expected;
         }
 
         /** From any thread. Whether the link is delivering, and hasn't yet got to orders that are much younger. */

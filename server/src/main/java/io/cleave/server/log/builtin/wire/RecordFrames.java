@@ -47,7 +47,7 @@ public final class RecordFrames {
             for (int i = 0; i < size; i++) {
                 order.ledgers()[i] = body.readLong();
                 order.ids()[i] = body.readLong();
-                require(EntryIds.isRecord(order.ids()[i]) != order.isForFreshEntries());
+                require(EntryIds.isRecord(order.ids()[i]) != order.isForEntries());
             }
             return order;
         }

@@ -42,15 +42,15 @@ public record RecordOrder(long[] ledgers, long[] ids, int wanted, int recordByte
         UNAVAILABLE
     }
 
-    /** For whole entries, which the bookie delivers only if it has them in memory. */
-    public static RecordOrder forFreshEntries(long ledgerId, long first, int count) {
+    /** For whole entries. An earlier build delivers only those that it has in memory. */
+    public static RecordOrder forEntries(long ledgerId, long first, int count) {
         long[] ledgers = new long[count];
         Arrays.fill(ledgers, ledgerId);
         return new RecordOrder(
                 ledgers, LongStream.range(first, first + count).toArray(), count, EntryIds.MAX_ENTRY_BYTES);
     }
 
-    public boolean isForFreshEntries() {
+    public boolean isForEntries() {
         return !EntryIds.isRecord(ids[0]);
     }
 

@@ -79,17 +79,20 @@ class FreshEntriesTest {
 
     private List<Long> read(long first, int count) {
         List<Long> payloads = new ArrayList<>();
-        fresh.serve(RecordOrder.forFreshEntries(LEDGER, first, count), new RecordOrder.Delivery() {
-            @Override
-            public boolean record(ByteBuffer entry) {
-                return payloads.add(entry.getLong());
-            }
+        fresh.serve(
+                RecordOrder.forEntries(LEDGER, first, count),
+                new RecordOrder.Delivery() {
+                    @Override
+                    public boolean record(ByteBuffer entry) {
+                        return payloads.add(entry.getLong());
+                    }
 
-            @Override
-            public void ended(RecordOrder.End end) {
-                assertThat(end == RecordOrder.End.ENOUGH).isEqualTo(payloads.size() == count);
-            }
-        });
+                    @Override
+                    public void ended(RecordOrder.End end) {
+                        assertThat(end == RecordOrder.End.ENOUGH).isEqualTo(payloads.size() == count);
+                    }
+                },
+                key -> RecordOrder.End.LACKING);
         return payloads;
     }
 }

@@ -12,13 +12,14 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One request for a run of entries that have only just become durable. It asks the nearest bookie for what that has in
- * memory, and leaves the rest to the {@link EntryReader}.
+ * One request for a run of whole entries, to the nearest bookie. What that doesn't deliver soon is left to the {@link EntryReader},
+ * which knows what to make of slow links, and of entries that are lost.
  */
-final class FreshRead {
-    /** For all the bookies together. A failover may be waiting for this read. */
+final class EntryRun {
+    /** For all the bookies together, plus a millisecond for each entry. A failover may be waiting for this read. */
     private static final long PATIENCE_MILLIS = 50;
 
     private final BulkReader reader;
@@ -29,8 +30,9 @@ final class FreshRead {
     // Guarded by this.
     private final Set<Source> asked = new HashSet<>();
     private int next;
+    private @Nullable Source awaited;
 
-    FreshRead(BulkReader reader, long logId, long first, int count) {
+    EntryRun(BulkReader reader, long logId, long first, int count) {
         this.reader = reader;
         this.logId = logId;
         this.first = first;
@@ -38,21 +40,22 @@ final class FreshRead {
     }
 
     List<CompletableFuture<byte[]>> start() {
-        reader.loop().schedule(this::readTheRestSingly, PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
+        reader.loop().schedule(this::runOutOfPatience, PATIENCE_MILLIS + entries.size(), TimeUnit.MILLISECONDS);
         askAnother();
         return entries;
     }
 
     private synchronized void askAnother() {
         RecordPosition position = new RecordPosition(logId, first + next, 0);
-        Ledger ledger = next == entries.size() ? null : reader.ledgerOf(position);
-        Source source = ledger == null ? null : reader.choose(ledger, position, asked);
+        Ledger ledger = next == entries.size() ? null : reader.wholeLedgerOf(position);
+        Source source = ledger == null ? null : reader.chooseAny(ledger, position, asked);
         if (ledger == null || source == null) {
             readTheRestSingly();
             return;
         }
         asked.add(source);
-        RecordOrder order = RecordOrder.forFreshEntries(ledger.id(), first + next, entries.size() - next);
+        awaited = source;
+        RecordOrder order = RecordOrder.forEntries(ledger.id(), first + next, entries.size() - next);
         reader.send(source, order, new RecordOrder.Delivery() {
             @Override
             public boolean record(ByteBuffer entry) {
@@ -61,11 +64,11 @@ final class FreshRead {
 
             @Override
             public void ended(End end) {
-                if (end == End.LACKING) {
-                    // The others keep entries only for their own followers, and the links to them may not be open.
-                    readTheRestSingly();
-                } else {
+                if (end == End.UNAVAILABLE) {
                     askAnother();
+                } else {
+                    // The links to the other bookies may not be open.
+                    readTheRestSingly();
                 }
             }
         });
@@ -79,6 +82,14 @@ final class FreshRead {
         entry.get(bytes);
         entries.get(next++).complete(bytes);
         return true;
+    }
+
+    /** Otherwise every later run would wait as long for a bookie that has frozen. */
+    private synchronized void runOutOfPatience() {
+        if (next == 0 && awaited != null) {
+            awaited.fellSilent(reader.loop().nanos());
+        }
+        readTheRestSingly();
     }
 
     private synchronized void readTheRestSingly() {
