@@ -2,6 +2,8 @@ package io.cleave.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.metrics.Strain;
+import io.cleave.core.metrics.Timings;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.Child;
 import io.cleave.core.table.FormatLevel;
@@ -55,6 +57,37 @@ class StandingFollowersTest {
         stage.run(10_000);
         assertThat(stage.nodes)
                 .allMatch(node -> followersOf(stage, node.info.id()).size() == 1);
+    }
+
+    @Test
+    void aNodesFollowersAreOnThreeMachinesEvenIfOneMachineIsIdle() {
+        List<ScriptedCluster.Actor> founders = IntStream.range(0, 20)
+                .mapToObj(id -> new ScriptedCluster.Actor(id, Address.ANY_DISK, "m" + id % 5))
+                .toList();
+        ScriptedCluster stage =
+                new ScriptedCluster(founders, 20, FormatLevel.newest(), (int) (2 * ScriptedCluster.TOPICS));
+        long busy = stage.ownedBy(0).get(0).id();
+        stage.growth.put(busy, 4L);
+        stage.heatOf = each -> each.id() == busy ? 40_000 : each.owner().node() % 5 == 1 ? 0 : 500;
+        stage.run(20_000);
+
+        assertThat(followersOf(stage, 0).stream().map(node -> node % 5).distinct())
+                .hasSize(3);
+    }
+
+    @Test
+    void aNodeBeginsToFollowOnlyOnceItHasWorkedOffItsBacklog() {
+        ScriptedCluster stage = clusterOf(2);
+        int writer = stage.partition(0).owner().node();
+        ScriptedCluster.Actor other = stage.nodes.get(1 - writer);
+        other.timings = new Timings(Timings.UNKNOWN.stages(), List.of(), List.of(), new Strain(100, 0, 0));
+        stage.growth.put(0L, 4L);
+        stage.run(4000);
+        assertThat(followersOf(stage, writer)).isEmpty();
+
+        other.timings = Timings.UNKNOWN;
+        stage.run(2000);
+        assertThat(followersOf(stage, writer)).containsExactly(other.info.id());
     }
 
     private static ScriptedCluster withALargeBusyNode() {

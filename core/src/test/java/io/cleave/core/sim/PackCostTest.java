@@ -101,26 +101,38 @@ class PackCostTest {
     }
 
     private static long copiedBytes(FakeLogs logs) {
-        long bytes = 0;
-        for (long logId : logs.durableEnds().keySet()) {
-            for (byte[] entry : logs.log(logId).entries) {
-                ByteReader in = new ByteReader(entry);
-                EntryHeader.read(in);
-                while (in.remaining() > 0) {
-                    ByteReader record = in.slice(in.int32());
-                    RecordKind kind = RecordKind.read(record);
-                    bytes += kind == RecordKind.BLOCK || kind == RecordKind.EXTENTS ? record.remaining() : 0;
-                }
-            }
-        }
-        return bytes;
+        return logs.durableEnds().keySet().stream()
+                .flatMap(logId -> logs.log(logId).entries.stream())
+                .mapToLong(PackCostTest::archivedBytesIn)
+                .sum();
     }
 
     private static long packedBytes(FakeLogs logs) {
         return logs.durableEnds().keySet().stream()
-                .filter(logId -> PackTiers.of(logId) != PackTiers.NONE)
+                .filter(PackTiers::isPack)
                 .flatMap(logId -> logs.log(logId).entries.stream().skip(logs.expiry.firstKept(logId)))
-                .mapToLong(entry -> entry.length)
+                .mapToLong(entry -> EntryHeader.BYTES + archivedBytesIn(entry))
                 .sum();
+    }
+
+    /** As if nothing were compressed, since these batches would shrink to nearly nothing. */
+    private static long archivedBytesIn(byte[] entry) {
+        long bytes = 0;
+        ByteReader in = new ByteReader(entry);
+        EntryHeader.read(in);
+        while (in.remaining() > 0) {
+            int length = in.int32();
+            ByteReader record = in.slice(length);
+            RecordKind kind = RecordKind.read(record);
+            if (kind == RecordKind.PACKED_BLOCK) {
+                record.raw(2 * Long.BYTES);
+                long inflated = record.varint();
+                bytes += inflated == 0 ? 0 : inflated - (record.remaining() - Integer.BYTES);
+            }
+            boolean isArchived =
+                    kind == RecordKind.BLOCK || kind == RecordKind.PACKED_BLOCK || kind == RecordKind.EXTENTS;
+            bytes += isArchived ? Integer.BYTES + length : 0;
+        }
+        return bytes;
     }
 }

@@ -3,7 +3,6 @@ package io.cleave.server.kafka.group;
 import io.cleave.core.group.GroupBroker;
 import io.cleave.core.table.Table;
 import io.cleave.server.kafka.common.TopicDirectory;
-import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.RepeatedCommits;
 import io.cleave.server.listing.GroupShares;
@@ -68,10 +67,6 @@ public final class GroupApis {
 
     /** One that may give partitions up waits for the commits ahead of it, which would be refused afterwards. */
     public void consumerHeartbeat(KafkaRequest request) {
-        if (!Api.HAS_CONSUMER_PROTOCOL) {
-            ConsumerBeats.refuseAsSwitchedOff(request);
-            return;
-        }
         pace.heartbeat();
         beats.read(request).ifPresent(beat -> {
             if (beat.needsOrdering() || beat.owned() != null) {

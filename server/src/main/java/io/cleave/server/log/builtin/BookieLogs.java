@@ -16,8 +16,8 @@ import io.cleave.core.protocol.ExpiryTrouble;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.protocol.Records;
 import io.cleave.core.ring.Address;
-import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.NodeInfo;
+import io.cleave.core.table.PackTiers;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
 import io.cleave.server.config.Config;
@@ -27,6 +27,7 @@ import io.cleave.server.log.LedgerExtent;
 import io.cleave.server.log.builtin.bookie.BookieHost;
 import io.cleave.server.log.builtin.bookie.LocalBookie;
 import io.cleave.server.log.builtin.close.LogCloser;
+import io.cleave.server.log.builtin.objects.Bucket;
 import io.cleave.server.log.builtin.pace.Deadline;
 import io.cleave.server.log.builtin.pace.Pacer;
 import io.cleave.server.log.builtin.read.DurableProbe;
@@ -41,14 +42,13 @@ import io.cleave.server.log.builtin.repair.Scrubber;
 import io.cleave.server.log.builtin.space.DiskMonitor;
 import io.cleave.server.log.builtin.space.DiskShedder;
 import io.cleave.server.log.builtin.space.DiskSweeper;
+import io.cleave.server.log.builtin.upload.UploadWorker;
 import io.cleave.server.log.builtin.wire.AddLinks;
 import io.cleave.server.log.builtin.wire.AddSender;
 import io.cleave.server.log.builtin.wire.Bookies;
 import io.cleave.server.log.builtin.wire.LogResources;
 import io.cleave.server.log.builtin.wire.ReservedMemory;
 import io.cleave.server.log.builtin.write.LogWriter;
-import io.cleave.server.log.builtin.write.RollPolicy;
-import io.cleave.server.log.builtin.write.WriteLatencies;
 import io.cleave.server.log.chain.ChainFollower;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.DiskReplacement;
@@ -90,16 +90,16 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     private final ChainStore chains;
     private final AddSender writing;
     private final Bookies reading;
+    private final ObjectStorage objects;
     private final EntryReader reader;
     private final LogReads reads;
     private final LogCloser closer;
-    private final WriteLatencies writes = new WriteLatencies();
+    private final OwnWriters writers;
     private final LogStarts starts;
     private final ReclaimedFronts reclaimed;
     private final WatchedChains everyChain;
     private final CopyCensus census;
     private final RemainsSearch search;
-    private volatile @Nullable LogWriter newestWriter;
     private volatile @Nullable Repairer repairer;
     private volatile @Nullable DiskShedder shedder;
     private volatile @Nullable RetentionWorker retentionWorker;
@@ -123,7 +123,8 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
                 Scheduler.SYSTEM,
                 new ChainStore(store),
                 new AddLinks(appender, config.keys(), tables, LogResources.of(config), allocator),
-                Bookies.forReading(config.keys(), tables, LogResources.of(config), allocator));
+                Bookies.forReading(config.keys(), tables, LogResources.of(config), allocator),
+                ObjectStorage.configuredBucket());
     }
 
     /** Takes everything that reaches the outside world, so that the simulator can stand in for it. */
@@ -133,7 +134,8 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
             Scheduler scheduler,
             ChainStore chains,
             AddSender writing,
-            Bookies reading) {
+            Bookies reading,
+            Bucket bucket) {
         this.config = config;
         this.tables = tables;
         this.scheduler = scheduler;
@@ -143,8 +145,10 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
         budget = LogResources.of(config);
         starts = new LogStarts(chains, scheduler);
         reclaimed = new ReclaimedFronts(chains, tables, this);
-        reader = new EntryReader(chains, reading, budget.readsInFlight());
-        reads = new LogReads(chains, reader, () -> newestWriter, budget);
+        objects = new ObjectStorage(bucket, chains, tables, scheduler);
+        reader = new EntryReader(chains, reading, objects.reader, budget.readsInFlight());
+        writers = new OwnWriters(config, tables, this::diskUsage, chains, writing, scheduler);
+        reads = new LogReads(chains, reader, objects.reader, writers::own, budget);
         closer = new LogCloser(chains, tables, reading);
         everyChain = new WatchedChains(chains);
         census = new CopyCensus(everyChain, tables, scheduler::compute);
@@ -153,13 +157,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
 
     @Override
     public Writer open(long logId, Listener listener) {
-        RollPolicy policy =
-                new RollPolicy(Incarnation.ofLog(logId), config.number(Setting.FOUNDING_NODES), scheduler.newRandom());
-        LogWriter writer =
-                new LogWriter(logId, listener, policy, tables, this::diskUsage, chains, writing, budget, writes);
-        writer.start();
-        newestWriter = writer;
-        return writer;
+        return writers.open(logId, listener);
     }
 
     @Override
@@ -171,7 +169,9 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     @Override
     public CompletableFuture<Long> close(long logId) {
         return closer.close(logId).thenApply(end -> {
-            starts.inherit(logId);
+            if (!PackTiers.isPack(logId)) {
+                starts.inherit(logId);
+            }
             return end;
         });
     }
@@ -213,6 +213,11 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     @Override
     public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
         return reads.record(new RecordPosition(logId, entry, position));
+    }
+
+    @Override
+    public CompletableFuture<byte[]> readArchived(RecordPosition position, int expectedBytes) {
+        return reads.archived(position, expectedBytes);
     }
 
     @Override
@@ -302,7 +307,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
 
     /** Wakes the idle parts that look at the table only now and then. */
     public void tableChanged() {
-        Optional.ofNullable(newestWriter).ifPresent(LogWriter::tableChanged);
+        Optional.ofNullable(writers.own()).ifPresent(LogWriter::tableChanged);
         Optional.ofNullable(follower).ifPresent(ChainFollower::tableChanged);
     }
 
@@ -342,7 +347,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     @Override
     public ExpiryWish expiryWish() {
         RetentionWorker worker = retentionWorker;
-        return worker == null ? ExpiryWish.NONE : worker.wish();
+        return (worker == null ? ExpiryWish.NONE : worker.wish()).with(objects.state());
     }
 
     public ExpiryTrouble expiryTrouble() {
@@ -357,8 +362,16 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
         Absences absences = new Absences(config.duration(Setting.REPAIR_DELAY));
         Repairer started =
                 new Repairer(config.number(Setting.NODE_ID), tables, chains, filler, absences, deadline, scheduler);
-        started.start();
+        started.closePacksWith(closer::close).start();
         repairer = started;
+    }
+
+    /** Starts this node's share of moving packs to the object store, if it has been given one, until {@link #close()}. */
+    public void startUploads(LocalBookie host, UploadWorker.Choice choice) {
+        int node = config.number(Setting.NODE_ID);
+        reader.readPacksNear(node);
+        objects.startIfAny(() -> new UploadWorker(
+                node, tables, chains, objects.bucket, choice, reader, host.bookie(), newPacer(), scheduler));
     }
 
     /** From now on {@link #shed} has an effect. */
@@ -380,8 +393,11 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     }
 
     private CopyFiller pacedFiller() {
-        return new CopyFiller(
-                reading, reader, new Pacer(repairBytesPerSecond(), writes.durable(), scheduler.nanos()), scheduler);
+        return new CopyFiller(reading, reader, newPacer(), scheduler);
+    }
+
+    private Pacer newPacer() {
+        return new Pacer(repairBytesPerSecond(), writers.latencies.durable(), scheduler.nanos());
     }
 
     private long repairBacklog() {
@@ -401,7 +417,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     void collect(Samples samples) {
         Repairer repairing = repairer;
         Scrubber scrubbing = scrubber;
-        samples.add(Metric.COPY_ROUND_TRIP_SECONDS, writes.copies());
+        samples.add(Metric.COPY_ROUND_TRIP_SECONDS, writers.latencies.copies());
         samples.add(Metric.REPAIR_BACKLOG_ENTRIES, repairBacklog());
         samples.add(Metric.REPAIRED_BYTES_TOTAL, repairing == null ? 0 : repairing.bytesDone());
         samples.add(Metric.SCRUBBED_BYTES_TOTAL, scrubbing == null ? 0 : scrubbing.bytesDone());
@@ -423,42 +439,20 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
 
     @Override
     public CompletableFuture<List<LedgerExtent>> extents() {
-        return chains.logIds().thenCompose(logIds -> {
-            List<CompletableFuture<List<LedgerExtent>>> each =
-                    logIds.stream().map(this::extentsOf).toList();
-            return CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new))
-                    .thenApply(done ->
-                            each.stream().flatMap(log -> log.join().stream()).toList());
-        });
-    }
-
-    private CompletableFuture<List<LedgerExtent>> extentsOf(long logId) {
-        return knownDurable(logId)
-                .thenApply(end -> ChainExtents.of(logId, chains.remembered(logId), end, tables.get()));
+        return new LedgerExtents(chains, tables, this).all();
     }
 
     @Override
     public void close() {
-        ChainFollower following = follower;
-        if (following != null) {
-            following.stop();
-        }
+        Optional.ofNullable(follower).ifPresent(ChainFollower::stop);
+        objects.close();
         Optional.ofNullable(diskMonitor).ifPresent(DiskMonitor::close);
         Optional.ofNullable(retentionWorker).ifPresent(RetentionWorker::close);
         Optional.ofNullable(shedder).ifPresent(DiskShedder::close);
         damageReporter.stop();
-        Scrubber scrubbing = scrubber;
-        if (scrubbing != null) {
-            scrubbing.close();
-        }
-        Repairer running = repairer;
-        if (running != null) {
-            running.close();
-        }
-        LogWriter writer = newestWriter;
-        if (writer != null) {
-            writer.abandon();
-        }
+        Optional.ofNullable(scrubber).ifPresent(Scrubber::close);
+        Optional.ofNullable(repairer).ifPresent(Repairer::close);
+        writers.forEach(LogWriter::abandon);
         reads.close();
         writing.close();
         reading.close();
@@ -466,8 +460,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
 
     /** Nobody but its writer knows how much of a live log an heir could do without. */
     public long replayFrom(long logId) {
-        LogWriter writer = newestWriter;
-        return writer != null && writer.logId() == logId ? writer.replayFrom() : 0;
+        return writers.replayFrom(logId);
     }
 
     @Override
@@ -483,10 +476,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     }
 
     private void endGrain(long maxCheckpointBytes) {
-        LogWriter writer = newestWriter;
-        if (writer != null) {
-            writer.endGrain(maxCheckpointBytes);
-        }
+        writers.forEach(writer -> writer.endGrain(maxCheckpointBytes));
     }
 
     private long repairBytesPerSecond() {
