@@ -222,6 +222,24 @@ These are single runs. The first four ran in pairs on one machine, whose host wi
 - **28 ms of the pause in `hot-split` was one read.** A bookie forgot a fresh entry once one follower had had it. With three followers the other two went on to further bookies, over links that weren't open yet.
 - **In `large-nodes` the heir's part is 35 to 40 ms.** The rest is finding out: 200 ms after the stall and 355 after the kill, and 25 to 90 to close the log.
 
+### Replaying small entries in runs
+
+A quiet log's entries were asked for singly. A replay now orders runs of them, once its recent entries average under 16 KB, and leaves to single reads whatever doesn't come soon. Large entries stay with those, whose pace suits slow links.
+Five nodes with 200,000 topics and 2,000 appends a second each were all restarted, on 12 cores, three times each way in turn. Each replay read 20 to 29 MB in a JVM that had just started; a few shorter ones are left out.
+
+| | singly | in runs |
+| --- | --- | --- |
+| a replay, s | 2.4 to 4.2 | 1.4 to 2.6 |
+| the longest wait, s | 12.6, 11.6, 13.0 | 10.0, 10.4, 10.1 |
+
+`hot-split` ran beside that on the other 20 cores, cut to 30 s. With fresh entries kept for every follower, its pause was 8 to 14 ms in six runs, and its worst second 12 to 28 ms against 11 to 48 before the split.
+The staged copy had paused for 2 to 7 ms, since its last changes came with the seal's answer.
+
+### Planning without the source
+
+From the request to the intent took 92 ms in `hot-split` and 111 ms in `big-split`, of which the survey was 55 and 83. Among 400 nodes it took 0.64 s. After 150 ms a busy partition is therefore cut evenly by hash, from its last report.
+Surveying hot partitions ahead of time was rejected, since each survey takes 45 ms of turns on the hot thread.
+
 ## What comes next
 
 One loss is known to remain beyond the fault model. If a continuing log loses its `CONTINUE` and every reminder of it, its other appends are dropped, as they are when an unsettled `ADOPT` is lost.

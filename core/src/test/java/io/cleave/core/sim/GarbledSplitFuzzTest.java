@@ -48,7 +48,8 @@ class GarbledSplitFuzzTest extends FuzzTarget {
                             : new Handover.Chunk(chunk.id(), chunk.through(), chunk.stamp(), 1, new byte[] {1, 99}));
             return true;
         });
-        cluster.world.runFor(World.SECOND);
+        // A source answers a first pull again only after a second.
+        cluster.world.runFor(3 * World.SECOND);
         cluster.fakeLogs().hidesLiveEnds = false;
         cluster.settleAndReadBack();
         assertThat(chunks[0]).isGreaterThan(2);

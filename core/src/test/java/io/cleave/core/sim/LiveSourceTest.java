@@ -56,6 +56,22 @@ class LiveSourceTest {
     }
 
     @Test
+    void aFirstPullWhoseAnswerIsSlowIsNotAnsweredTwice() {
+        Scenario.idle(s -> {
+            s.cluster.fakeLogs().hidesLiveEnds = true;
+            List<Long> answered = new ArrayList<>();
+            s.wire.drop(packet -> packet.message() instanceof Handover.Chunk chunk && answered.add(chunk.id()));
+            s.startPulledSplit(0, false);
+            s.world.runFor(900 * MS);
+
+            assertThat(answered).hasSize(1);
+            s.loseNothing();
+            s.awaitPhase(Phase.DONE);
+            s.cluster.fakeLogs().hidesLiveEnds = false;
+        });
+    }
+
+    @Test
     void aSourceThatSendsNoTopicsIsSplitFromItsLog() {
         Scenario.busy(s -> {
             s.cluster.audit.expectCalmFrom(0);

@@ -15,6 +15,7 @@ import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,12 +23,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 
-/** Answers pulls, and seals when one asks it to. It keeps nothing about them. */
+/** Answers pulls, and seals when one asks it to. */
 public final class HandoverSource {
     /** Its buffers then stay below 256 KB, from where on an allocation can stall the node's thread under ZGC. */
     private static final int CHUNK_BYTES = 160 << 10;
 
     private static final int MAX_EARLY_PULLS = 4096;
+
+    private static final long ANSWER_UNDER_WAY_NANOS = Duration.ofSeconds(1).toNanos();
 
     private record Asked(Address from, Handover.Pull pull) {}
 
@@ -39,6 +42,9 @@ public final class HandoverSource {
 
     /** Pulls whose answers wait for the log. Their resends are ignored, so a stalled log piles up no chunks. */
     private final Set<Long> answering = new HashSet<>();
+
+    /** By id: when first pulls were answered. A resend that comes soon has only crossed its answer on a slow link. */
+    private final Map<Long, Long> answeredAtNanos = new LinkedHashMap<>();
 
     public HandoverSource(OwnerState state, NodeEnvironment environment) {
         this.state = state;
@@ -58,7 +64,7 @@ public final class HandoverSource {
             return;
         }
         LocalPartition local = state.partitionOf(pull.range().first());
-        if (local == null || !isAuthorised(pull, local) || !answering.add(pull.id())) {
+        if (local == null || !isAuthorised(pull, local) || isJustAnswered(pull) || !answering.add(pull.id())) {
             return;
         }
         if (pull.seal()) {
@@ -86,6 +92,12 @@ public final class HandoverSource {
                 receive(asked.from(), asked.pull());
             }
         }
+    }
+
+    private boolean isJustAnswered(Handover.Pull pull) {
+        long now = environment.clock().nanos();
+        answeredAtNanos.values().removeIf(then -> now - then >= ANSWER_UNDER_WAY_NANOS);
+        return answeredAtNanos.containsKey(pull.id());
     }
 
     private boolean isAuthorised(Handover.Pull pull, LocalPartition local) {
@@ -137,6 +149,7 @@ public final class HandoverSource {
         answering.remove(pull.id());
         environment.network().send(to, chunk);
         if (pull.since() == 0) {
+            answeredAtNanos.put(pull.id(), environment.clock().nanos());
             environment
                     .events()
                     .accept("first-copy partition=" + pull.partition() + " range="

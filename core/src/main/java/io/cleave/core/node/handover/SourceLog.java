@@ -36,6 +36,7 @@ final class SourceLog implements Supply {
     private long countedAt;
     private long lackingBytes;
     private boolean isCaughtUp;
+    private boolean hasReadForSeal;
     private boolean hasAskedForSeal;
 
     /** The entries that hold all the range's changes, or 0 until the source has sealed. */
@@ -51,12 +52,14 @@ final class SourceLog implements Supply {
 
     @Override
     public long step(Need need, boolean maySeal) {
-        long wakeAt = follow(need);
+        long wakeAt = follow(maySeal && !hasReadForSeal ? Need.AT_ONCE : need);
+        hasReadForSeal |= maySeal;
         if (sealedAt > 0) {
             return wakeAt;
         }
         long now = environment.clock().nanos();
-        boolean asksFirst = maySeal && isCaughtUp && !hasAskedForSeal;
+        // Straight after a read the least is left, and no read is in the way of the last one.
+        boolean asksFirst = maySeal && isCaughtUp && replay != null && !hasAskedForSeal;
         hasAskedForSeal |= asksFirst;
         if (asksFirst || now - sentAtNanos >= RESEND_NANOS) {
             sentAtNanos = now;

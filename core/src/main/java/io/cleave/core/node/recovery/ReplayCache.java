@@ -43,7 +43,9 @@ public final class ReplayCache {
     public enum Need {
         LATER(Duration.ofMillis(100)),
         SOON(Duration.ofMillis(10)),
-        NOW(Duration.ofMillis(10));
+        NOW(Duration.ofMillis(10)),
+        /** For the read that goes just before the seal. */
+        AT_ONCE(Duration.ZERO);
 
         private final long restNanos;
 
@@ -216,7 +218,7 @@ public final class ReplayCache {
         long restNanos = archive.pursuit.hasFailed() ? RETRY_NANOS : target > 0 ? 0 : need.restNanos;
         long dueAt = archive.pursuit.endedAtNanos() + restNanos;
         if (!archive.reading && dueAt <= now && !(isSealed && archive.replay.reaches(entries))) {
-            archive.replay.window.destinationReads(need == Need.NOW);
+            archive.replay.window.destinationReads(need == Need.NOW || need == Need.AT_ONCE);
             readLive(writer, archive, target, () -> {});
         }
         return new Followed(
