@@ -131,7 +131,7 @@ public enum Setting {
             "node.follow.above",
             Kind.NUMBER,
             "10000",
-            "appends a second from which a quiet node replays a node's log all the time, ready to inherit; 0 is never"),
+            "appends a second from which another node replays a node's log all the time, as it does from 20,000 topics; 0 turns both off"),
     RELIEF_ABOVE(
             "relief.above",
             Kind.NUMBER,

@@ -287,7 +287,7 @@ final class Term implements AutoCloseable {
                 config.number(Setting.FOUNDING_NODES),
                 config.number(Setting.HOT_ABOVE),
                 config.number(Setting.FOLLOW_ABOVE),
-                CoordinatorSettings.USUAL_FOLLOW_TOPICS,
+                config.number(Setting.FOLLOW_ABOVE) == 0 ? 0 : CoordinatorSettings.USUAL_FOLLOW_TOPICS,
                 config.number(Setting.RELIEF_ABOVE));
     }
 
