@@ -101,6 +101,9 @@ The heir of a destination that died while rewriting pulls the sealed range in th
 
 An earlier build forgets idle producers without a new stamp. What is pulled from one is therefore rewritten first, which lasts only until the upgrade ends.
 
+Among 400 nodes, slow sources answered resent first pulls two or three times in 86 of 1,382 moves, so a source now answers one only once a second. And a destination whose log stalled for a moment pulled 17,000 topics
+in vain from a source that was already behind, so a large range now gives the log 2 s.
+
 A first version sent every paced move to the log. The rebalancer's moves all have a pace, so only an operator's counts now.
 
 ### Splitting again

@@ -67,6 +67,27 @@ class ContinuationTest {
     }
 
     @Test
+    void aLargeRangeIsNotPulledBecauseItsLogStallsForAMoment() {
+        whileFollowed(s -> {
+            List<Handover.Pull> pulls = new ArrayList<>();
+            s.wire.tap(packet -> {
+                if (packet.message() instanceof Handover.Pull pull && pull.limit() > 0) {
+                    pulls.add(pull);
+                }
+            });
+            s.start(new OperatorRequest.Move(partition(s).id(), List.of(), terms(true), false));
+            s.runTo(ProtocolStep.CAUGHT_UP);
+            s.cluster.fakeLogs().hidesLiveEnds = true;
+            s.world.runFor(2 * SECOND);
+            s.cluster.fakeLogs().hidesLiveEnds = false;
+            s.ask(new OperatorRequest.Hold(s.split().id(), false, "operator"));
+            s.awaitPhase(Phase.DONE);
+
+            assertThat(pulls).isEmpty();
+        });
+    }
+
+    @Test
     void threeOwnersInARowDieWhileTheyRewrite() {
         whileFollowed(s -> {
             move(s);

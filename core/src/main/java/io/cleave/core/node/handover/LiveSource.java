@@ -141,9 +141,17 @@ final class LiveSource {
     }
 
     private long secondWayAtNanos() {
-        return (log != null && (pull != null || !mayPull)) || !canUseLog() || !wasWaiting
-                ? Long.MAX_VALUE
+        if (!wasWaiting || !canUseLog() || (log != null && (pull != null || !mayPull))) {
+            return Long.MAX_VALUE;
+        }
+        // Whatever slows a log usually slows its writer too, whom pulls of a large range would only slow further.
+        return log != null && isLarge(plannedTopics)
+                ? movedAtNanos + SLOW_AFTER_NANOS
                 : Math.min(movedAtNanos + STALLED_AFTER_NANOS, caughtUpAtNanos + SLOW_AFTER_NANOS);
+    }
+
+    private boolean isLarge(long topics) {
+        return topics >= LARGE_CHUNKS * chunkTopics;
     }
 
     /** After a step. */
@@ -206,7 +214,7 @@ final class LiveSource {
         return shared.state().table().openSplits().stream()
                 .flatMap(split -> split.children().stream())
                 .anyMatch(child -> child.partition() == link.partition
-                        && child.topics() >= LARGE_CHUNKS * chunkTopics
+                        && isLarge(child.topics())
                         && child.load() >= BUSY_CHUNKS_PER_SECOND * chunkTopics);
     }
 
