@@ -99,6 +99,17 @@ That is the old copy without its staging, cursors, resumption and self-chosen pa
 Its fault was that it needed the source. Now a pull that gets nothing for 250 ms has the log replayed beside it, and whichever is ready first is used. The reverse holds too.
 The heir of a destination that died while rewriting pulls the sealed range in the same way, so a second failure reads only the short continuing log.
 
+A pull gives the source's memory and a replay its log, and a continuing log's records must apply alike to both. Everything in which the two can differ was gone through:
+
+| difference | why it does no harm |
+| --- | --- |
+| the clock of a record of changes | It [did](bugs/heir-forgets-earlier-changes.md), until a clock that is ahead stopped counting as a new record. |
+| notes that stay in memory on full disks | The log says that notes are missing, so every later owner doubts older connections. They also carry a stamp that no entry had, which would have made an heir doubt the whole range, so a sealing pull now causes a write. |
+| producers that a checkpoint forgets | The topic gets a new stamp. |
+| tombstones that were dropped before the split | Whatever is logged of a tombstone is written whole. |
+| counted ages and sizes, and the watch on producers | Each owner works them out anew, and `ReplayAudit` lists them. |
+| groups and transactional ids | Only logged changes alter them, apart from their records of changes. |
+
 An earlier build forgets idle producers without a new stamp. What is pulled from one is therefore rewritten first, which lasts only until the upgrade ends.
 
 Among 400 nodes, slow sources answered resent first pulls two or three times in 86 of 1,382 moves, so a source now answers one only once a second. And a destination whose log stalled for a moment pulled 17,000 topics

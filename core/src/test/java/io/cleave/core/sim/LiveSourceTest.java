@@ -72,6 +72,25 @@ class LiveSourceTest {
     }
 
     @Test
+    void anIdleSourcesLogReachesTheStampOfItsSealedPass() {
+        Scenario.idle(s -> {
+            s.startPulledSplit(0, true);
+            s.runTo(ProtocolStep.CAUGHT_UP);
+            List<Long> stamps = new ArrayList<>();
+            s.wire.tap(packet -> {
+                if (packet.message() instanceof Handover.Chunk chunk) {
+                    stamps.add(chunk.stamp());
+                }
+            });
+            s.cluster.leader().request(new OperatorRequest.Hold(s.split().id(), false, "operator"), answer -> {});
+            s.runTo(ProtocolStep.LAST_CHUNK_SENT);
+
+            assertThat(s.cluster.fakeLogs().replay(s.split().source()).lastStamp())
+                    .isGreaterThanOrEqualTo(stamps.get(stamps.size() - 1));
+        });
+    }
+
+    @Test
     void aSourceThatSendsNoTopicsIsSplitFromItsLog() {
         Scenario.busy(s -> {
             s.cluster.audit.expectCalmFrom(0);

@@ -69,6 +69,11 @@ public final class HandoverSource {
         }
         if (pull.seal()) {
             local.seal();
+            if (pull.limit() > 0) {
+                // A note that stays in memory has the open entry's stamp, and heirs doubt a log that ends before what
+                // was pulled.
+                state.log.writeAfter(environment.clock().nanos());
+            }
             state.log.expedite();
             // Live readers get the last records first, so the destination needn't fetch those from our log.
             HashRange range = local.partition().range();
