@@ -338,6 +338,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [After a restore and then an accepted loss, batches that the restore had undone displaced later ones](bugs/undone-batches-displace-later-ones.md) | fixed |
 | [The follower of a large log began its replay again and again](bugs/large-follower-starts-over.md) | fixed |
 | [A move from an idle node never caught up](bugs/idle-log-cannot-be-followed.md) | fixed |
+| [After an accepted loss, a topic went back to an earlier tenure of the same node](bugs/earlier-tenure-takes-salvaged-topics.md) | fixed |
+| [After an accepted loss, a topic vanished although an earlier owner's log had it](bugs/lost-adoption-hides-earlier-holder.md) | fixed |
 | [A suspected source was told to replay its own log](bugs/suspect-replays-itself.md) | fixed |
 | [One late machine among many turned the hot nodes' short timeout off everywhere](bugs/one-late-machine-slows-all.md) | fixed |
 | [On a slow link, an heir's replay started again and again](bugs/replay-never-ends.md) | fixed |

@@ -17,6 +17,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -64,13 +65,13 @@ final class EarlierHolders {
                 .thenApply(applied -> found);
     }
 
-    /** A holder that turns out not to have finished makes its own source count, so they are all gone through again. */
+    /** A holder that turns out not to have finished, or to have lost its adoption, makes its own source count, so they are all gone through again. */
     private CompletableFuture<Void> collectAll() {
-        int[] known = {-1};
+        int[] known = {Integer.MIN_VALUE};
         return Futures.repeatWhile(
-                () -> known[0] < unfinished.size(),
+                () -> known[0] < unfinished.size() - adoptions.size(),
                 () -> {
-                    known[0] = unfinished.size();
+                    known[0] = unfinished.size() - adoptions.size();
                     found.cutOut(HashRange.ALL);
                     return inTurn(holders, this::collect);
                 },
@@ -158,6 +159,13 @@ final class EarlierHolders {
                 adoptions.removeIf(adoption -> adoption.ringVersion() == open.epoch()
                         && adoption.range().equals(open.range()));
                 items.cutOut(open.range());
+            }
+            if (then.hasGaps()) {
+                adoptions.removeAll(itsOwn.stream()
+                        .filter(own -> own.entriesBefore() >= then.firstLostEntry())
+                        .filter(own -> !then.hasAdopted(
+                                Objects.requireNonNull(own.adoption()).partition(), own.ringVersion()))
+                        .toList());
             }
             found.raiseFormatLevel(items.formatLevel());
             items.scan(HashRange.ALL, 0, (item, stamp) -> {

@@ -3,6 +3,7 @@ package io.cleave.core.node.recovery;
 import io.cleave.core.item.ItemMap;
 import io.cleave.core.log.RecordPosition;
 import io.cleave.core.node.state.Continuation;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -52,12 +53,24 @@ final class ReplayBases {
         if (base != null) {
             paste(continuation, base, held, gaps);
         } else if (salvaged != null) {
-            ItemMap earlier = salvaged.items().cutOut(continuation.range());
+            ItemMap earlier = takeWhatPrecedes(continuation, salvaged.items());
             gaps.doubt(earlier, salvaged.lostAt());
             held.paste(continuation.range(), earlier);
         } else {
             held.cutOut(continuation.range());
         }
+    }
+
+    /** Newer items are of a later tenure, and are left for the lost entries in which the range came back. */
+    private static ItemMap takeWhatPrecedes(Continuation continuation, ItemMap salvaged) {
+        ItemMap earlier = salvaged.cutOut(continuation.range());
+        List<Long> newer = new ArrayList<>();
+        earlier.scan(continuation.range(), continuation.sourceStamp() + 1, (item, stamp) -> {
+            ReplayGaps.putIfNewer(salvaged, item, stamp);
+            return newer.add(item.hash());
+        });
+        newer.forEach(earlier::remove);
+        return earlier;
     }
 
     /** For an entry that is lost, before it is added to the gaps. */
