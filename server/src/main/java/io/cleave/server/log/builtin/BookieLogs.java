@@ -206,9 +206,8 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     }
 
     @Override
-    public List<CompletableFuture<byte[]>> readFreshEntries(long logId, long first, int count) {
-        return reads.freshEntries(logId, first, count)
-                .orElseGet(() -> Logs.super.readFreshEntries(logId, first, count));
+    public List<CompletableFuture<byte[]>> readEntries(long logId, long first, int count) {
+        return reads.entries(logId, first, count).orElseGet(() -> Logs.super.readEntries(logId, first, count));
     }
 
     @Override
