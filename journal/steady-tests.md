@@ -163,4 +163,11 @@ A model that wrote none of these changes read each beside the test that it repla
 | `HandoverRulesTest`, `FoundBySimulationTest`, `SlowCopyTest`, `GarbledSplitFuzzTest`, `LatencyTest` | They force a pull where they test one. | As strict. |
 | `PriorArtTest`, a deletion or a death at each step | Most steps now go by the log, and only those with chunks by a pull. | Narrower for a pull's later passes. |
 | `HeadStartTest`, `SplitLifeTest` | A destination's heir no longer resumes a staged copy. | Narrower by design, since nothing is staged. |
-| `AppendCostIT` | Two budgets are lower. | Stricter. |
+| `AppendCostIT` | One budget is lower. A second was lowered and put back. | Stricter than the release. |
+| `WaitingFamilyTest`, its two crowds | They run with relief off, since that moved the carriers away from the owner that is watched. | As strict. |
+| `RetentionChangeTest` | A known bug's mark is off. | Stricter. |
+| `ConsumerProtocolIT` | The case of a protocol that is switched off went with the switch. | Narrower: no real librdkafka is now refused below level 8. `UnansweredCallsTest` covers a gateway's refusal. |
+| `MovedGroupIT`, `TenantsIT` | They cover more versions and calls. | Stricter. |
+| `WireIT`, its colliding topics | Each has a partition. | As strict for topics with partitions. A flood of topics without any isn't sent any more. |
+| `LogAudit`, `HealthRule`, `DiskOperator` | An uploaded ledger counts as having its copies, and a pack expires by the gate and not by age. | As strict for all other ledgers. `UploadRule` checks an upload when the chain records it. |
+| `SurvivingTopic`, `PackCostTest` | They look into compressed blocks. | As strict. |
