@@ -95,8 +95,8 @@ final class SlowOwners {
     private boolean letGo(long id, boolean held) {
         SplitView split = admin.split(id);
         stage.evidence.tell("  split %d is at %s, on node-%d".formatted(id, split.phase(), split.source()));
-        if (split.phase() == Phase.ABORTED || (held && !released && !split.held())) {
-            stage.evidence.tell("  it didn't last: " + split);
+        if (!released && split.cutoverAtMs() > 0 && 2 * (split.cutoverAtMs() - split.intentAtMs()) < pacedMs(split)) {
+            stage.evidence.complain("pace ignored: " + split);
         }
         if (held && !released && split.cutoverAtMs() > 0) {
             stage.evidence.complain("held split cut over: " + split);
@@ -109,6 +109,15 @@ final class SlowOwners {
             admin.hold(id, false);
         }
         return true;
+    }
+
+    /** It is 0 once the policy has lifted the pace. */
+    private static long pacedMs(SplitView split) {
+        long moving = split.children().stream()
+                .filter(SplitView.ChildView::moves)
+                .mapToLong(SplitView.ChildView::topics)
+                .sum();
+        return split.topicsPerSecond() == 0 ? 0 : 1000 * moving / split.topicsPerSecond();
     }
 
     private ServerProcess slowTheOwner() {
