@@ -338,6 +338,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [After a restore and then an accepted loss, batches that the restore had undone displaced later ones](bugs/undone-batches-displace-later-ones.md) | fixed |
 | [The follower of a large log began its replay again and again](bugs/large-follower-starts-over.md) | fixed |
 | [A move from an idle node never caught up](bugs/idle-log-cannot-be-followed.md) | fixed |
+| [A paced split was cut over at once](bugs/follower-ignores-pace.md) | fixed |
 | [A suspected source was told to replay its own log](bugs/suspect-replays-itself.md) | fixed |
 | [One late machine among many turned the hot nodes' short timeout off everywhere](bugs/one-late-machine-slows-all.md) | fixed |
 | [On a slow link, an heir's replay started again and again](bugs/replay-never-ends.md) | fixed |

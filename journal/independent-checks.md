@@ -91,7 +91,7 @@ With two strikes of three put off to between 0.45 and 0.9 s, the same short run 
 | the same | transactions 4 | `ballast,sluggish,heirs,heirs,heirs-restart,faults` | early | 16 | No record was wrong. It failed for [one transaction of librdkafka's](bugs/rdkafka-transactions-fail-under-faults.md), and [a Java producer hung](bugs/timed-out-producer-spins.md). |
 | with pulls, and relief | kept 5 | `ballast,sluggish,heirs,heirs,heirs-restart,heirs-drain,heirs` | early | 48 | Passed. |
 | the same | transactions 7 | `ballast,sluggish,heirs,heirs,faults` | early | 2 or more | No record was wrong. It failed for two of librdkafka's known aborts, and for a transaction that timed out as its client was finishing. |
-| the same | family 8 | `ballast,hot,chase,slow-source,sluggish,heirs,slow-source,heirs-restart` | early | 4 | Passed, with nine changes by the policy. But both paced splits were cut over at once, since a destination that followed the source's log had counted no topics yet. |
+| the same | family 8 | `ballast,hot,chase,slow-source,sluggish,heirs,slow-source,heirs-restart` | early | 4 | Passed, with nine changes by the policy. But both paced splits [were cut over at once](bugs/follower-ignores-pace.md). |
 | the same | family 11 | `ballast,hot,restrained,slow-source,sluggish,heirs,heirs,restrained` | later | not counted | Passed. A pinned partition stayed, and so did one with the policy off, also under a new lease holder. |
 
 `heir-loses`, in [the patch](patches/independent-checks.patch), empties three disks of seven while the new owner is rewriting, and accepts their loss. It took those of the source's log with the new owner alive, the same with everything killed, and those of the new owner's log.
