@@ -171,3 +171,7 @@ A model that wrote none of these changes read each beside the test that it repla
 | `WireIT`, its colliding topics | Each has a partition. | As strict for topics with partitions. A flood of topics without any isn't sent any more. |
 | `LogAudit`, `HealthRule`, `DiskOperator` | An uploaded ledger counts as having its copies, and a pack expires by the gate and not by age. | As strict for all other ledgers. `UploadRule` checks an upload when the chain records it. |
 | `SurvivingTopic`, `PackCostTest` | They look into compressed blocks. | As strict. |
+| `CredentialsIT` | The token that isn't valid yet now expires after it begins. | As strict. It was wrong in two ways, and is now wrong only in the one that the test names. |
+| `FetchScript` | Four more answers differ from Kafka's, since deleted records are cut out of their batch. | As strict. Each is pinned to its exact offsets, and none is below the start. |
+| `StockJavaIT`, `TopicAdminIT` | They no longer expect the consumer protocol to be refused. | Right for level 8. No real client now shows that it fails quickly below that level. |
+| `WireIT`, a retry after a move | It repeats the batch until the former owner stops passing it on. | As strict about the refusal and its leader. It doesn't bound that time by the 5 s that it names, or check that the repeats were stored once. |
