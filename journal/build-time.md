@@ -102,3 +102,11 @@ and `InterruptedProceduresTest` its five procedures in turn, in 168 s. Both now 
 
 `SecondSiteIT` failed once at a load average of 290, when a starved node was evicted in the middle of a creation. It plays no fault, so it and `MigrationIT` evict nobody.
 `BookKeeperIT` failed once because a stock bookie ended itself with an `ArrayIndexOutOfBoundsException` in its own `WriteCache`. Every promise held. By the trace it is BookKeeper's own race between an add and a flush. It wasn't reproduced, and can recur.
+
+## Where the cores go
+
+The machine's CPU use was sampled every 15 s through one whole build, while other work compiled on six of its 32 cores. The lab's tests with processes took 14 minutes at 92%, and `server`'s tests under 2 at 81%.
+In another build `core`'s tests used 94 to 99% for over 3 minutes. Only compiling and checking leave the cores idle, for about 3 minutes in all at 30 to 40%.
+So running more classes at once, or two modules' tests side by side, would gain little, and would starve the tests that have timeouts. Nothing was changed.
+
+What could shorten the build is less CPU for each process that a test starts. Neither an archive of shared classes for those, nor leaving the second compiler out of short tests, has been tried. The latter would test code that isn't compiled as it ships.
