@@ -3,9 +3,13 @@ package io.cleave.lab.cost;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.client.CleaveClient;
+import io.cleave.core.ring.Address;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
+import java.net.Socket;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -25,6 +29,7 @@ class AppendCostIT {
     private static final int LONE_APPENDS = 500;
     private static final int TOPICS = 1000;
     private static final int ROUNDS = 10;
+    private static final int IDLE_CONNECTIONS = 800;
     private static final byte[] VALUE = new byte[100];
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -57,7 +62,7 @@ class AppendCostIT {
         PathThreads after = PathThreads.of(cluster);
 
         check("wake-ups", after.sleepsAwayFromTheDisk() - before.sleepsAwayFromTheDisk(), LONE_APPENDS, 6.5, 200);
-        check("bytes", after.allocatedBytes() - before.allocatedBytes(), LONE_APPENDS, 22_000, 500_000);
+        check("bytes", after.allocatedBytes() - before.allocatedBytes(), LONE_APPENDS, 20_000, 500_000);
     }
 
     @Test
@@ -75,7 +80,35 @@ class AppendCostIT {
         appendToAllTopics();
         PathThreads after = PathThreads.of(cluster);
 
-        check("bytes", after.allocatedBytes() - before.allocatedBytes(), ROUNDS * TOPICS, 2800, 500_000);
+        check("bytes", after.allocatedBytes() - before.allocatedBytes(), ROUNDS * TOPICS, 2000, 500_000);
+    }
+
+    /** Each once had a timer of its own, which woke a quiet node more often than its appends did. */
+    @Test
+    void idleConnectionsWakeNobody() throws Exception {
+        List<Socket> idle = new ArrayList<>();
+        try {
+            Address node = Address.parse(cluster.bootstrapServers().split(",", 2)[0]);
+            for (int i = 0; i < IDLE_CONNECTIONS; i++) {
+                idle.add(new Socket(node.host(), node.port()));
+                Thread.sleep(1);
+            }
+            PathThreads before = PathThreads.of(cluster);
+            long began = System.nanoTime();
+            Thread.sleep(2000);
+            PathThreads after = PathThreads.of(cluster);
+
+            double seconds = (System.nanoTime() - began) / 1e9;
+            System.out.printf(
+                    "%.0f wake-ups a second%n",
+                    (after.sleepsAwayFromTheDisk() - before.sleepsAwayFromTheDisk()) / seconds);
+            assertThat((after.sleepsAwayFromTheDisk() - before.sleepsAwayFromTheDisk()) / seconds)
+                    .isLessThan(IDLE_CONNECTIONS / 3.0);
+        } finally {
+            for (Socket socket : idle) {
+                socket.close();
+            }
+        }
     }
 
     /** @param perSecond for heartbeats and other timers, which go on however slowly a busy machine gets through the appends */
