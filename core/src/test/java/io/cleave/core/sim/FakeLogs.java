@@ -45,7 +45,7 @@ import java.util.function.Supplier;
  * of durability can arrive after the close, and a writer learns that it is fenced only by writing, if at all. It also
  * checks the callers' side of the contract.
  */
-final class FakeLogs implements LogLayer {
+final class FakeLogs implements LogLayer, KeptTopic.Readers {
 
     /** These are only what a test has put in. */
     final Map<Host, KnownStarts> knownStarts = new HashMap<>();
@@ -234,6 +234,14 @@ final class FakeLogs implements LogLayer {
             }
 
             @Override
+            public CompletableFuture<Long> knownDurableBeyond(long logId, long entries) {
+                if (entries > 0) {
+                    earlyStarts.merge(logId, replayFromAt(logId, entries - 1), Math::min);
+                }
+                return knownDurable(logId);
+            }
+
+            @Override
             public CompletableFuture<Long> knownDurable(long logId) {
                 if (hidesLiveEnds) {
                     return CompletableFuture.failedFuture(new IOException("no bookie answers"));
@@ -370,7 +378,8 @@ final class FakeLogs implements LogLayer {
     }
 
     /** The same, and without all that has been released by now. */
-    LogReader unreleased() {
+    @Override
+    public LogReader unreleased() {
         return readerWithout(committed.get().rounds().released());
     }
 
@@ -380,7 +389,8 @@ final class FakeLogs implements LogLayer {
         return readerFrom(logId -> starts.getOrDefault(logId, 0L));
     }
 
-    LogReader readerFrom(LongUnaryOperator starts) {
+    @Override
+    public LogReader readerFrom(LongUnaryOperator starts) {
         return new InstantReads(this, starts);
     }
 

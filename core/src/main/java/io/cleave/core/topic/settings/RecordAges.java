@@ -4,8 +4,10 @@ import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * How old a topic's records are at least, for a topic with a retention of its own.
@@ -63,6 +65,35 @@ public final class RecordAges {
             marks.remove(0);
         }
         marks.add(0, new Mark(offset, ageMs));
+    }
+
+    /** Adds what was known of the same records a moment ago. */
+    public void learn(RecordAges other, long nowNanos) {
+        // The next count adds this much to every mark, and the other's may include it already. Younger records came
+        // after the last count.
+        long uncountedMs = counting ? (nowNanos - countedAtNanos) / 1_000_000 + 1 : 0;
+        List<Mark> all = new ArrayList<>(marks);
+        other.marks.stream()
+                .filter(mark -> mark.ageMs() >= uncountedMs)
+                .forEach(mark -> all.add(new Mark(mark.offset(), mark.ageMs() - uncountedMs)));
+        all.sort(Comparator.comparingLong(Mark::offset)
+                .thenComparingLong(Mark::ageMs)
+                .reversed());
+        marks.clear();
+        for (Mark mark : all) {
+            if (marks.isEmpty() || mark.ageMs() > marks.get(0).ageMs()) {
+                marks.add(0, mark);
+            }
+        }
+        while (marks.size() >= MAX_MARKS) {
+            // Without a mark, the records after the one before it are taken to be as young as those of the next.
+            marks.remove(IntStream.range(1, marks.size() - 1)
+                    .boxed()
+                    .min(Comparator.comparingLong(
+                            i -> marks.get(i - 1).ageMs() - marks.get(i + 1).ageMs()))
+                    .orElseThrow()
+                    .intValue());
+        }
     }
 
     public void writeTo(ByteWriter out) {
