@@ -366,6 +366,9 @@ public final class OwnLog {
             long took = lastDurableNanos - written.sinceNanos();
             writeLatency.record(took, 1);
             schedule.durableAfter(took);
+            if (written.timing() == WriteWindow.Timing.PROBE) {
+                backlog.probed(took);
+            }
             backlog.durable(written.bytes(), took, written.queued(), lastDurableNanos);
             window.durable(written.appendBytes(), written.bytes(), written.timing(), took, lastDurableNanos);
             durableStamp = written.stamp();

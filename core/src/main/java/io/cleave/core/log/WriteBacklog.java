@@ -24,6 +24,15 @@ final class WriteBacklog {
         inFlightBytes += bytes;
     }
 
+    /**
+     * A busy log always has another entry under way, so it wouldn't notice by itself that its disks have become slower.
+     *
+     * @param tookNanos by a write for which the queue was let run out
+     */
+    void probed(long tookNanos) {
+        unqueuedWriteNanos = tookNanos;
+    }
+
     /** @param queued whether another entry was under way when this one was written */
     void durable(int bytes, long tookNanos, boolean queued, long nowNanos) {
         inFlightBytes -= bytes;

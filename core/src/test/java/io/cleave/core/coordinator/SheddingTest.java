@@ -3,6 +3,7 @@ package io.cleave.core.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Policy;
@@ -105,6 +106,23 @@ class SheddingTest {
                 .singleElement()
                 .matches(split -> split.source().node() == 3 && split.phase() == Phase.DONE)
                 .matches(split -> split.kind() == (grownPartitions == 1 ? Split.Kind.SPLIT : Split.Kind.MOVE));
+    }
+
+    @Test
+    void aHotPartitionGoesToTheQuickestOfMachinesThatAreNeverNamed() {
+        Arrays.fill(cluster.stolenCores, 0.6);
+        cluster.stolenCores[1] = 1.6;
+        cluster.stolenCores[9] = 0;
+        cluster.run(30_000);
+        assertThat(cluster.stage.nodes.get(1).following)
+                .as("its first follower")
+                .isEqualTo(Incarnation.NONE);
+        cluster.stolenCores[0] = 4;
+        cluster.run(1000);
+
+        assertThat(cluster.hotPartitions())
+                .singleElement()
+                .matches(hot -> hot.owner().node() % 12 == 9);
     }
 
     @Test
@@ -214,7 +232,7 @@ class SheddingTest {
             cluster.run(100);
         }
 
-        assertThat(cluster.hotPartitions()).hasSizeGreaterThan(1);
+        assertThat(cluster.hotPartitions()).hasSize(2);
         assertThat(cluster.changes()).isLessThanOrEqualTo(3);
     }
 
@@ -282,8 +300,9 @@ class SheddingTest {
 
     /** Without shedding, 40% and 48% of the hot appends meet trouble on the recordings' machine 7. */
     @ParameterizedTest
-    @CsvSource({"400, 2", "1000, 1"})
-    void theRecordedSlowMachinesCauseFewMovesAndNoEviction(int nodes, int recording) throws IOException {
+    @CsvSource({"400, 2, 100", "1000, 1, 105"})
+    void theRecordedSlowMachinesCauseFewMovesAndNoEviction(int nodes, int recording, int mostRingVersions)
+            throws IOException {
         List<String> seconds = Files.readAllLines(Path.of("../workloads/stolen-cores-" + recording + ".csv"));
         cluster = new NoisyCluster(nodes, RECORDED_MACHINES);
         long ringBefore = cluster.stage.table.ringVersion();
@@ -298,7 +317,7 @@ class SheddingTest {
         assertThat(cluster.changes()).isBetween(1L, 12L);
         assertThat(cluster.stage.table.ringVersion() - ringBefore)
                 .as("with the machines that are emptied")
-                .isLessThanOrEqualTo(2L * seconds.size());
+                .isLessThanOrEqualTo(mostRingVersions);
         assertThat(cluster.stage.commits).noneMatch(commit -> commit.why().contains("evicted"));
     }
 

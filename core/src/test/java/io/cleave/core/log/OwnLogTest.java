@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cleave.core.Clock;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import org.junit.jupiter.api.Test;
 
 class OwnLogTest implements Clock, Logs.Writer {
@@ -147,6 +149,30 @@ class OwnLogTest implements Clock, Logs.Writer {
             writeLargeEntry();
         }
         assertThat(log.backlogBytes()).isBetween(750_000L, 850_000L);
+    }
+
+    @Test
+    void norIsWhatDisksNeedThatBecomeSlowWhileTheLogIsNeverIdle() {
+        Queue<Long> durableAt = new ArrayDeque<>();
+        long entriesDurable = 0;
+        long mostLately = 0;
+        for (int step = 0; step < 600; step++) {
+            nanos += 5_000_000;
+            if (!log.isCrowded(nanos)) {
+                log.begin(RecordKind.APPEND).sized(new byte[100_000]);
+                log.end();
+                log.flushEntry();
+                durableAt.add(nanos + (step < 100 ? 5_000_000 : 150_000_000));
+            }
+            while (!durableAt.isEmpty() && durableAt.element() <= nanos) {
+                durableAt.remove();
+                log.durable(++entriesDurable);
+            }
+            mostLately = step < 400 ? 0 : Math.max(mostLately, log.backlogBytes());
+        }
+
+        assertThat(durableAt).as("entries under way").hasSizeGreaterThan(25);
+        assertThat(mostLately).isLessThan(512 << 10);
     }
 
     @Test

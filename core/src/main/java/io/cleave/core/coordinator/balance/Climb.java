@@ -1,6 +1,9 @@
 package io.cleave.core.coordinator.balance;
 
-/** Whether one node's load has risen in report after report. A single jump shows in two reports at most, and is no climb. */
+/**
+ * Whether one node's load has reached a new height in report after report. A single jump shows in two reports at most, and is no climb.
+ * One low report doesn't end a climb, since a node that is held up reports little and then much.
+ */
 final class Climb {
     private static final double RISE = 1.04;
     private static final int STEADY_RISES = 3;
@@ -10,9 +13,12 @@ final class Climb {
 
     private double latest;
     private long changedAtMs;
+    private double peak;
+    private long peakAtMs;
     private int rises;
+    private boolean hasPaused;
 
-    /** In load for each millisecond, over the last two reports. */
+    /** In load for each millisecond, between the last three heights. */
     private double slope;
 
     private double earlierSlope;
@@ -21,15 +27,21 @@ final class Climb {
         if (load == latest && nowMs - changedAtMs < STILL_MS) {
             return;
         }
-        rises = latest > 0 && load > RISE * latest ? rises + 1 : 0;
-        earlierSlope = slope;
-        slope = (load - latest) / (double) Math.max(1, nowMs - changedAtMs);
         latest = load;
         changedAtMs = nowMs;
+        boolean isHigher = peak > 0 && load > RISE * peak;
+        if (isHigher || hasPaused || rises == 0) {
+            rises = isHigher ? rises + 1 : 0;
+            earlierSlope = slope;
+            slope = (load - peak) / (double) Math.max(1, nowMs - peakAtMs);
+            peak = load;
+            peakAtMs = nowMs;
+        }
+        hasPaused = !isHigher;
     }
 
     boolean isSteady() {
-        return rises >= STEADY_RISES;
+        return rises >= STEADY_RISES && !hasPaused;
     }
 
     /** By what the load will have been multiplied by then, if it goes on like this. */

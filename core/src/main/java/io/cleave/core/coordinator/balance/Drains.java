@@ -4,6 +4,7 @@ import io.cleave.core.coordinator.membership.FailureDetector;
 import io.cleave.core.coordinator.membership.Placement;
 import io.cleave.core.coordinator.state.PartitionLoads;
 import io.cleave.core.coordinator.state.TableIndex;
+import io.cleave.core.coordinator.state.TermClock;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Partition;
 import java.util.Collections;
@@ -12,20 +13,33 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Chooses the moves that empty the nodes which are draining or being stopped. */
+/** Chooses the moves that empty the nodes which are draining or being stopped, or whose machines stay slow. */
 final class Drains {
+    /** Every node and client applies every move, so slow machines together lose this many partitions in a row, and then one now and again. */
+    private static final int SLOW_MOVES_IN_A_ROW = 32;
+
+    private static final long MS_PER_SLOW_MOVE = 2000;
+
+    private final TermClock time;
     private final FailureDetector failureDetector;
     private final PartitionLoads loads;
 
-    Drains(FailureDetector failureDetector, PartitionLoads loads) {
+    /** By then those moves have all been earned again. */
+    private long slowMovesEarnedAt;
+
+    Drains(TermClock time, FailureDetector failureDetector, PartitionLoads loads) {
+        this.time = time;
         this.failureDetector = failureDetector;
         this.loads = loads;
     }
 
     /** The heaviest partition or, if nobody has memory for that, the smallest. */
     Optional<Move> next(TableIndex index) {
-        List<Partition> left =
-                retiring(index).flatMap(member -> movable(member, index)).toList();
+        boolean hasBudget = slowMovesEarnedAt - time.now() < SLOW_MOVES_IN_A_ROW * MS_PER_SLOW_MOVE;
+        List<Partition> left = retiring(index)
+                .filter(member -> mustGo(member) || (hasBudget && failureDetector.slowNodes.isSlow(member.id())))
+                .flatMap(member -> movable(member, index))
+                .toList();
         if (left.isEmpty()) {
             return Optional.empty();
         }
@@ -42,6 +56,16 @@ final class Drains {
                         .map(to -> new Move(partition, to))
                         .stream())
                 .findFirst();
+    }
+
+    void started(Move move, TableIndex index) {
+        if (!mustGo(index.memberOf(move.partition().owner()))) {
+            slowMovesEarnedAt = Math.max(slowMovesEarnedAt, time.now()) + MS_PER_SLOW_MOVE;
+        }
+    }
+
+    private boolean mustGo(Member member) {
+        return member.draining() || failureDetector.isLeaving(member.incarnation());
     }
 
     /** The retiring nodes that can't be emptied for lack of memory, in plain words. */
@@ -67,9 +91,8 @@ final class Drains {
 
     /** A pin holds a partition on a slow machine, but not on a node that is drained or stopped. */
     private Stream<Partition> movable(Member member, TableIndex index) {
-        boolean mustGo = member.draining() || failureDetector.isLeaving(member.incarnation());
         return index.ownedBy(member.incarnation()).stream()
                 .filter(partition -> index.isFree(partition)
-                        && (mustGo || !index.table().policy().isPinned(partition.range())));
+                        && (mustGo(member) || !index.table().policy().isPinned(partition.range())));
     }
 }

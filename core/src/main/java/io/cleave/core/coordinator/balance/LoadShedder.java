@@ -322,13 +322,16 @@ final class LoadShedder {
                             .noneMatch(child -> child.destination().node() == node.id()))
                     .filter(node -> topics < FEW_TOPICS || follows.test(node))
                     .min(Comparator.comparing((Member node) -> !follows.test(node))
-                            .thenComparing(placement::isUnsteady));
+                            .thenComparing(placement::isRisky));
         }
 
-        /** Those that would then have less than a full owner has now, or not much more than a slow one. */
+        /**
+         * Those that would then have less than a full owner has now, or not much more than a slow one. One that is behind is asked for
+         * more than it reports.
+         */
         private List<Member> takersOf(Trouble trouble, double load, long heapBytes) {
-            double most =
-                    (trouble.ways() > 1 ? 0.9 : 1.5) * Math.max(trouble.load(), placement.weightOf(trouble.owner()));
+            double most = (trouble.ways() > 1 && !trouble.isBehind() ? 0.9 : 1.5)
+                    * Math.max(trouble.load(), placement.weightOf(trouble.owner()));
             return takers.stream()
                     .filter(node -> placement.weightOf(node) + load < most && placement.hasRoom(node, heapBytes))
                     .toList();

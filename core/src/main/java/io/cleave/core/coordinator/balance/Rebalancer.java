@@ -90,7 +90,7 @@ public final class Rebalancer {
         this.failureDetector = failureDetector;
         this.loads = loads;
         overloaded = new OverloadedNodes(time);
-        drains = new Drains(failureDetector, loads);
+        drains = new Drains(time, failureDetector, loads);
     }
 
     public void tick(TableIndex index) {
@@ -191,7 +191,10 @@ public final class Rebalancer {
             return;
         }
         if (open < Math.min(MAX_DRAINS_AT_ONCE, 2 + table.members().size() / 20)) {
-            drains.next(index).ifPresent(move -> open(List.of(move), "to empty its node", draft, table));
+            drains.next(index).ifPresent(move -> {
+                drains.started(move, index);
+                open(List.of(move), "to empty its node", draft, table);
+            });
         }
         if (!draft.isEmpty()) {
             // A node that is being stopped won't wait long, so the next move doesn't wait for the next look.

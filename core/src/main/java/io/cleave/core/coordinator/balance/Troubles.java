@@ -25,6 +25,9 @@ final class Troubles {
     /** Longer than one hiccup shows in a node's {@link Strain}. */
     private static final long PROOF_MS = 300;
 
+    /** Trouble comes in fits, so one good report doesn't end it. */
+    private static final long LULL_MS = 250;
+
     /** A log leaves a slow disk by itself, and a full thread may only be writing a checkpoint. */
     private static final long LONG_PROOF_MS = 1000;
 
@@ -53,7 +56,7 @@ final class Troubles {
     static final int TIMES_THE_LEAST_TO_FILL = 5;
 
     private static final double RISEN = 1.3;
-    private static final double SOARED = 3;
+    private static final double SOARED = 2;
 
     /** A split starts when the owner would be full this soon, and makes parts that would be half full after the longer time. */
     private static final long FULL_WITHIN_MS = 1500;
@@ -70,6 +73,8 @@ final class Troubles {
     private static final class Watch {
         final Climb climb = new Climb();
         long troubledSince = NEVER;
+        long troubledAt;
+        boolean isBehind;
     }
 
     private final int leastLoad;
@@ -135,7 +140,10 @@ final class Troubles {
                 risenNodes += load.latest() > RISEN * load.steady() ? 1 : 0;
                 nodes++;
                 coldNodes += failureDetector.writableForMs(member.incarnation()) < COLD_MS ? 1 : 0;
-                busyNodes += slowNodes.strainOf(member.incarnation()).busyPercent() >= BUSY_PERCENT ? 1 : 0;
+                Watch watch = watches.get(member.incarnation());
+                boolean isBusy = (watch != null && watch.isBehind)
+                        || slowNodes.strainOf(member.incarnation()).busyPercent() >= BUSY_PERCENT;
+                busyNodes += isBusy ? 1 : 0;
             }
         }
     }
@@ -173,10 +181,12 @@ final class Troubles {
                 && watch.climb.isSteady()
                 && busy * watch.climb.factorAfter(FULL_WITHIN_MS) >= 100;
         Cause cause = slownessOf(owner, strain, stages, usual);
+        watch.isBehind = isBehind;
         if (!isBehind && !willFill && cause == null && busy < NEARLY_FULL_PERCENT) {
-            watch.troubledSince = NEVER;
+            watch.troubledSince = time.since(watch.troubledAt) > LULL_MS ? NEVER : watch.troubledSince;
             return null;
         }
+        watch.troubledAt = time.now();
         watch.troubledSince = watch.troubledSince == NEVER ? time.now() : watch.troubledSince;
         long forMs = time.since(watch.troubledSince);
         boolean isFelt = isBehind || (cause != null && cause != Cause.DISK);
@@ -192,9 +202,14 @@ final class Troubles {
                         : cause != null && busy < BUSY_PERCENT
                                 ? cause.words()
                                 : "%d%% of its CPU is in use".formatted(busy);
-        boolean isItsLoad = willFill || busy >= BUSY_PERCENT || (isBehind && load.latest() > RISEN * load.steady());
+        // On few cores the compilers take a part of what a new load needs, and a starved node catches up in bursts.
+        boolean hasSoared = busy >= TELLING_PERCENT && load.latest() > SOARED * load.steady();
+        boolean isItsLoad = willFill
+                || hasSoared
+                || busy >= BUSY_PERCENT
+                || (isBehind && cause == null && load.latest() > RISEN * load.steady());
         int needed = (int) Math.ceil(busy * watch.climb.factorAfter(PLANNED_FOR_MS) / AIM_PERCENT);
-        int least = !isBehind ? 2 : load.latest() > SOARED * load.steady() ? MOST_WAYS : WAYS_IF_BEHIND;
+        int least = isBehind ? (hasSoared ? MOST_WAYS : WAYS_IF_BEHIND) : 2;
         int ways = isItsLoad ? Math.min(MOST_WAYS, Math.max(least, needed)) : 1;
         return new Trouble(owner, carried, words, ways, isBehind, cause == Cause.CPU && !isBehind && !isItsLoad, forMs);
     }

@@ -155,7 +155,7 @@ public final class FollowerPlanner {
             Incarnation writer = each.getValue();
             if (placement.staysSlow(slow) && failureDetector.isFit(writer)) {
                 Optional<Member> steady = free.stream()
-                        .filter(member -> !placement.isUnsteady(member)
+                        .filter(member -> !placement.isRisky(member)
                                 && isQuiet(member, writer, index)
                                 && suits(member, writer, index, placement))
                         .findFirst();

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /**
  * The nodes that an owner is told not to choose as relays and copies. Most are told those that are slow now. A hot one is also told
- * those that have lately been, since it would lose most by their next spell. If all avoided those, they would crowd the rest.
+ * those that have lately been, or nearly, since it would lose most by their next spell. If all avoided those, they would crowd the rest.
  */
 public final class AvoidedNodes {
     private static final long LOOK_EVERY_MS = 500;
@@ -47,8 +47,8 @@ public final class AvoidedNodes {
         if (!hot.isEmpty()) {
             Placement placement = new Placement(index, failureDetector, loads);
             unsteady = members.stream()
-                    .filter(placement::isUnsteady)
-                    .sorted(Comparator.comparingDouble(placement::slownessOf).reversed())
+                    .filter(placement::isRisky)
+                    .sorted(Comparator.comparingDouble(placement::riskOf).reversed())
                     .limit(members.size() / 2)
                     .toList();
         }

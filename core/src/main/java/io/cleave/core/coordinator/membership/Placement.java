@@ -38,6 +38,11 @@ public final class Placement {
     /** A node that causes waits for this share of the time is left alone where there is a choice. */
     private static final double UNSTEADY_FROM = 0.1;
 
+    /** Both go by {@link SlowNodes#noiseOf}. */
+    private static final double NOISY_FROM = 0.15;
+
+    private static final double WEIGHT_OF_NOISE = 0.5;
+
     /** For about so long after a node has joined, its JVM is still compiling. */
     private static final long COLD_MS = 30_000;
 
@@ -149,7 +154,7 @@ public final class Placement {
                 lightestFirst(withStore.isEmpty() ? fit : withStore).stream(),
                 member -> (weightOf(member)
                                 + meanByMachine.getOrDefault(member.info().machine(), 0.0)
-                                + COST_OF_A_SLOW_HEIR * slownessOf(member) * weight)
+                                + COST_OF_A_SLOW_HEIR * riskOf(member) * weight)
                         / Math.max(MIN_IDLE_SHARE, 1 - busyShareOf(member)));
     }
 
@@ -169,7 +174,7 @@ public final class Placement {
                         + weight
                                 / 2
                                 * (busyShareOf(member)
-                                        + COST_OF_SLOWNESS * slownessOf(member)
+                                        + COST_OF_SLOWNESS * riskOf(member)
                                         + (hasJustStarted(member) ? 2 : 0)
                                         + (taken.contains(member.info().machine()) || isFollower(member) ? 1 : 0))));
         chosen.ifPresent(member -> give(member, weight, bytes));
@@ -211,13 +216,27 @@ public final class Placement {
         return slownessOf(member) >= UNSTEADY_FROM;
     }
 
-    /** Whether it has been slow for long enough to be worth replacing, even where that takes work. */
+    /** Whether it has been slow, or nearly, for long enough to be worth replacing, even where that takes work. */
     public boolean staysSlow(Member member) {
-        return isSlow(member) && recordOf(member) >= UNSTEADY_FROM;
+        return (isSlow(member) && recordOf(member) >= UNSTEADY_FROM)
+                || failureDetector.slowNodes.noiseOf(member.info().machine()) >= 1.5 * NOISY_FROM;
+    }
+
+    /** Whether it is unsteady, or its machine's waits have lately been well above the others', so that a hot partition shouldn't rely on it. */
+    public boolean isRisky(Member member) {
+        return isUnsteady(member)
+                || failureDetector.slowNodes.noiseOf(member.info().machine()) >= NOISY_FROM;
+    }
+
+    /** It is about 1 for a node that is slow now, and also tells those apart that never are. */
+    double riskOf(Member member) {
+        double noise = failureDetector.slowNodes.noiseOf(member.info().machine());
+        double quietest = failureDetector.slowNodes.leastNoise();
+        return slownessOf(member) + WEIGHT_OF_NOISE * Math.max(0, noise - quietest);
     }
 
     /** It is 1 for a node that is slow now. */
-    double slownessOf(Member member) {
+    private double slownessOf(Member member) {
         return isSlow(member) ? 1 : recordOf(member);
     }
 

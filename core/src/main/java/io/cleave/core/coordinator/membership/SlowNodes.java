@@ -14,6 +14,7 @@ import io.cleave.core.table.Table;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,11 @@ public final class SlowNodes {
 
     private static final double FORGOTTEN_SHARE = 0.005;
 
+    private static final double NOISE_REMEMBERED_MS = 20_000;
+
+    /** So that one long stop doesn't outweigh all else. */
+    private static final double MOST_NOISE = 2;
+
     private record Heard(Timings timings, long at) {}
 
     private record Spell(long since, long lastAt, Blame.Measure reason) {}
@@ -49,6 +55,9 @@ public final class SlowNodes {
     private final long overdueMs;
     private final Map<Incarnation, Heard> heard = new HashMap<>();
     private final Map<Integer, Double> slowShares = new HashMap<>();
+    private final Map<String, Double> noiseByMachine = new HashMap<>();
+    private double usualNoise;
+    private double leastNoise;
     private Map<Incarnation, Spell> spells = Map.of();
     private List<Integer> slow = List.of();
     private ClusterWaits waits = ClusterWaits.UNKNOWN;
@@ -71,6 +80,19 @@ public final class SlowNodes {
     /** About how much of the last minute {@link #isSlow} was true of it, from 0 to 1. */
     public double slowShareOf(int node) {
         return slowShares.getOrDefault(node, 0.0);
+    }
+
+    /**
+     * How much nearer to being slow the machine has lately been than the median one, where 1 is the whole way from no waits at all. It
+     * ranks the machines that are never named, and is below 0 for the quickest.
+     */
+    public double noiseOf(String machine) {
+        return noiseByMachine.getOrDefault(machine, usualNoise) - usualNoise;
+    }
+
+    /** The same, of the quickest machine. */
+    double leastNoise() {
+        return leastNoise - usualNoise;
     }
 
     public Strain strainOf(Incarnation node) {
@@ -99,6 +121,7 @@ public final class SlowNodes {
             return;
         }
         remember(Math.min(1, time.since(judgedAt) / REMEMBERED_MS));
+        double noiseWeight = Math.min(1, time.since(judgedAt) / NOISE_REMEMBERED_MS);
         judgedAt = time.now();
         heard.keySet().removeIf(node -> !table.isLive(node));
         Map<Integer, Blame.Report> reports = new TreeMap<>();
@@ -109,12 +132,17 @@ public final class SlowNodes {
         Blame blame = new Blame(reports);
         Map<Incarnation, Spell> lasting = new HashMap<>();
         List<ClusterWaits.OfNode> nodes = new ArrayList<>();
+        Map<String, DoubleSummaryStatistics> noises = new HashMap<>();
         reports.forEach((id, report) -> {
-            judge(memberOf(id, table).incarnation(), blame.on(report), blame.lagMicros(id) > 0, lasting);
+            Blame.Verdict verdict = blame.on(report);
+            noises.computeIfAbsent(report.node().machine(), first -> new DoubleSummaryStatistics())
+                    .accept(Math.min(MOST_NOISE, verdict.slowness()));
+            judge(memberOf(id, table).incarnation(), verdict, blame.lagMicros(id) > 0, lasting);
             nodes.add(new ClusterWaits.OfNode(
                     id, report.node().machine(), report.timings().stages(), blame.lagMicros(id)));
         });
         spells = lasting;
+        rememberNoise(noises, noiseWeight);
         waits = new ClusterWaits(blame.usual(), nameCulprits(table), nodes);
     }
 
@@ -122,6 +150,20 @@ public final class SlowNodes {
         slowShares.replaceAll((node, share) -> share * (1 - weight));
         slow.forEach(node -> slowShares.merge(node, weight, Double::sum));
         slowShares.entrySet().removeIf(share -> share.getValue() < FORGOTTEN_SHARE && !isSlow(share.getKey()));
+    }
+
+    private void rememberNoise(Map<String, DoubleSummaryStatistics> noises, double weight) {
+        noiseByMachine.keySet().retainAll(noises.keySet());
+        noises.forEach((machine, now) -> {
+            double was = noiseByMachine.getOrDefault(machine, usualNoise);
+            noiseByMachine.put(machine, was + weight * (now.getAverage() - was));
+        });
+        double[] sorted = noiseByMachine.values().stream()
+                .mapToDouble(each -> each)
+                .sorted()
+                .toArray();
+        usualNoise = sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+        leastNoise = sorted.length == 0 ? 0 : sorted[0];
     }
 
     private void judge(Incarnation node, Blame.Verdict verdict, boolean isUsed, Map<Incarnation, Spell> lasting) {

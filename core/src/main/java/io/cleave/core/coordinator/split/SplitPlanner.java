@@ -148,7 +148,7 @@ public final class SplitPlanner {
                 .filter(member ->
                         failureDetector.followedBy(member.incarnation()).equals(parent.owner())
                                 && !chosen.contains(member)
-                                && !placement.isSlow(member)
+                                && !placement.isRisky(member)
                                 && !failureDetector.isRetiring(member)
                                 && placement.hasRoom(member, heapBytesOf(piece))
                                 && placement.weightOf(member)
