@@ -45,6 +45,10 @@ They are told apart by CPU that was really used: a starved process uses little. 
 They are kept in memory instead, and a successor finds those of the last 64 splits. A forgotten cut only stays.
 
 **Emptying a machine** costs every node a commit for each move, and helps one machine's share of the clients. So the wait for it grows with the square of the machines, from 2 to 30 s.
+That wasn't enough: at full size it made 1,629 moves in four minutes, with 72 ring versions in use at once, and two slow sources were evicted for not sealing. All slow machines now share a budget of moves.
+
+**Ranking machines.** In that run half of the hot range went to a follower on a machine that also had a store member, and had to move twice more. Such machines are seldom slow enough to be named, and look empty.
+So each machine also has a continuous figure: the mean over 20 s of how near its nodes were to being named (`SlowNodes.noiseOf`). Only choices use it. If the rebalancer did, such machines would never be filled.
 
 **Tests** share a crowded machine, where nodes really are slow by turns. Those that script their own moves set `relief.above=0`, which unlike `cleave policy off` holds from the first moment. Workloads run with the default.
 
@@ -72,8 +76,10 @@ With today's rules, from machine 7, and without an eviction:
 
 | nodes, recording, seconds | hot appends that met trouble | changes of the hot range | ring versions, with the emptied machines' | commits since the founding |
 | --- | ---: | ---: | ---: | ---: |
-| 400, 2, 165 | 4.1% | 2 | 72 | 543 |
-| 1,000, 1, 180 | 2.4% | 4 | 202 | 1,547 |
+| 400, 2, 165 | 3.8% | 3 | 78 | 342 |
+| 1,000, 1, 180 | 3.1% | 1 | 82 | 363 |
+
+So emptying slow machines costs about one ring version in 2 s there, where the hot range alone needs three in all. Without a budget it was 202 versions and 1,547 commits among 1,000 nodes.
 
 ## In the simulation
 
