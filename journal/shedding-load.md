@@ -46,6 +46,9 @@ They are kept in memory instead, and a successor finds those of the last 64 spli
 
 **Emptying a machine** costs every node a commit for each move, and helps one machine's share of the clients. So the wait for it grows with the square of the machines, from 2 to 30 s.
 That wasn't enough: at full size it made 1,629 moves in four minutes, with 72 ring versions in use at once, and two slow sources were evicted for not sealing. All slow machines now share a budget of moves.
+Doing without was worse: on the same machines, in one run each, all appends' p99 was 219 ms against 183, the worst wait 9.4 s against 3.4, and eight nodes were evicted against none. The budget itself hasn't been compared with either.
+
+**Slow messages** moved hot pieces every 10 to 25 s in that second run, twice at the same moment. A hot log's entries are larger, so it probably lives near the mark. Messages that are only a little slow must now stay so for a second.
 
 **Ranking machines.** In that run half of the hot range went to a follower on a machine that also had a store member, and had to move twice more. Such machines are seldom slow enough to be named, and look empty.
 So each machine also has a continuous figure: the mean over 20 s of how near its nodes were to being named (`SlowNodes.noiseOf`). Only choices use it. If the rebalancer did, such machines would never be filled.
@@ -76,10 +79,10 @@ With today's rules, from machine 7, and without an eviction:
 
 | nodes, recording, seconds | hot appends that met trouble | changes of the hot range | ring versions, with the emptied machines' | commits since the founding |
 | --- | ---: | ---: | ---: | ---: |
-| 400, 2, 165 | 3.8% | 3 | 78 | 342 |
-| 1,000, 1, 180 | 3.1% | 1 | 82 | 363 |
+| 400, 2, 165 | 3.8% | 3 | 142 | 596 |
+| 1,000, 1, 180 | 3.1% | 1 | 156 | 660 |
 
-So emptying slow machines costs about one ring version in 2 s there, where the hot range alone needs three in all. Without a budget it was 202 versions and 1,547 commits among 1,000 nodes.
+So emptying slow machines costs nearly one ring version a second there, where the hot range alone needs three in all.
 
 ## In the simulation
 

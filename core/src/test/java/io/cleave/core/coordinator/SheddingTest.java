@@ -300,7 +300,7 @@ class SheddingTest {
 
     /** Without shedding, 40% and 48% of the hot appends meet trouble on the recordings' machine 7. */
     @ParameterizedTest
-    @CsvSource({"400, 2, 100", "1000, 1, 105"})
+    @CsvSource({"400, 2, 170", "1000, 1, 185"})
     void theRecordedSlowMachinesCauseFewMovesAndNoEviction(int nodes, int recording, int mostRingVersions)
             throws IOException {
         List<String> seconds = Files.readAllLines(Path.of("../workloads/stolen-cores-" + recording + ".csv"));

@@ -5,12 +5,16 @@ import io.cleave.core.coordinator.membership.Placement;
 import io.cleave.core.coordinator.state.PartitionLoads;
 import io.cleave.core.coordinator.state.TableIndex;
 import io.cleave.core.coordinator.state.TermClock;
+import io.cleave.core.metrics.ClusterWaits.Culprit;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Partition;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Chooses the moves that empty the nodes which are draining or being stopped, or whose machines stay slow. */
@@ -18,7 +22,7 @@ final class Drains {
     /** Every node and client applies every move, so slow machines together lose this many partitions in a row, and then one now and again. */
     private static final int SLOW_MOVES_IN_A_ROW = 32;
 
-    private static final long MS_PER_SLOW_MOVE = 2000;
+    private static final long MS_PER_SLOW_MOVE = 1000;
 
     private final TermClock time;
     private final FailureDetector failureDetector;
@@ -45,7 +49,7 @@ final class Drains {
         }
         Placement placement = new Placement(index, failureDetector, loads);
         return Stream.of(
-                        Collections.max(left, Comparator.comparingDouble(loads::weightOf)),
+                        Collections.max(left, Comparator.comparingDouble(urgencyIn(index))),
                         Collections.min(left, Comparator.comparingLong(loads::heapBytesOf)))
                 .flatMap(partition -> placement
                         .destination(
@@ -56,6 +60,23 @@ final class Drains {
                         .map(to -> new Move(partition, to))
                         .stream())
                 .findFirst();
+    }
+
+    /** Of slow machines' partitions, first those whose clients wait the longest in all. They come after any that must go. */
+    private ToDoubleFunction<Partition> urgencyIn(TableIndex index) {
+        Map<String, Long> waitMicros = failureDetector.slowNodes.waits().culprits().stream()
+                .collect(Collectors.toMap(Culprit::machine, Culprit::waitMicros, Math::max));
+        return partition -> {
+            Member owner = index.memberOf(partition.owner());
+            double weight = loads.weightOf(partition);
+            return mustGo(owner)
+                    ? weight
+                    : -1
+                            / (weight
+                                    * Math.max(
+                                            1,
+                                            waitMicros.getOrDefault(owner.info().machine(), 0L)));
+        };
     }
 
     void started(Move move, TableIndex index) {

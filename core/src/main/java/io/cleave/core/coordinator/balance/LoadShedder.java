@@ -223,11 +223,10 @@ final class LoadShedder {
                 return Relief.none(facts + ", but so much has been moved lately that it must wait");
             }
             Chase chase = chases.get(busiest.range());
-            // A host takes the CPU whatever its guest has to do, so that must happen twice in a row to blame the
-            // partition.
+            // Hosts turn slow whatever their guests do, so that must happen twice in a row to blame the partition.
             boolean isChased = chase != null
                     && time.since(chase.at()) < chase.lastsMs()
-                    && (chase.moves() > 1 || !trouble.lacksCpu());
+                    && (chase.moves() > 1 || !trouble.isOnlySlow());
             if (isChased
                     && trouble.ways() == 1
                     && loadOf(busiest) < (double) Troubles.TIMES_THE_LEAST_TO_FILL * leastLoad) {

@@ -8,7 +8,7 @@ import io.cleave.core.table.Member;
  * @param words what an operator is told
  * @param ways into how many parts its load should be divided; 1 if it is the machine's fault, and any quick node could take it all
  * @param isBehind whether its appends queue
- * @param lacksCpu whether all that is known against it is that its threads wait to be run
+ * @param isOnlySlow whether it keeps up with its load, and has CPU to spare
  * @param forMs how long it has had trouble of any kind
  */
-record Trouble(Member owner, double load, String words, int ways, boolean isBehind, boolean lacksCpu, long forMs) {}
+record Trouble(Member owner, double load, String words, int ways, boolean isBehind, boolean isOnlySlow, long forMs) {}

@@ -25,6 +25,9 @@ final class Troubles {
     /** Longer than one hiccup shows in a node's {@link Strain}. */
     private static final long PROOF_MS = 300;
 
+    /** A hot log's large entries take longer than the median log's, so its messages must be this much over the mark to count at once. */
+    private static final double FAR_SLOWER = 2;
+
     /** Trouble comes in fits, so one good report doesn't end it. */
     private static final long LULL_MS = 250;
 
@@ -189,7 +192,12 @@ final class Troubles {
         watch.troubledAt = time.now();
         watch.troubledSince = watch.troubledSince == NEVER ? time.now() : watch.troubledSince;
         long forMs = time.since(watch.troubledSince);
-        boolean isFelt = isBehind || (cause != null && cause != Cause.DISK);
+        boolean isFelt = isBehind
+                || cause == Cause.CPU
+                || (cause == Cause.NETWORK
+                        && slowNodes
+                                .presentCauseOf(owner.incarnation(), FAR_SLOWER)
+                                .isPresent());
         double carried = Math.max(load.latest(), load.steady());
         long proofMs = !standsOut(carried) ? ORDINARY_PROOF_MS : willFill ? 0 : isFelt ? PROOF_MS : LONG_PROOF_MS;
         if (forMs < (isInUpheaval() ? UPHEAVAL_PROOF_MS : proofMs)) {
@@ -211,7 +219,7 @@ final class Troubles {
         int needed = (int) Math.ceil(busy * watch.climb.factorAfter(PLANNED_FOR_MS) / AIM_PERCENT);
         int least = isBehind ? (hasSoared ? MOST_WAYS : WAYS_IF_BEHIND) : 2;
         int ways = isItsLoad ? Math.min(MOST_WAYS, Math.max(least, needed)) : 1;
-        return new Trouble(owner, carried, words, ways, isBehind, cause == Cause.CPU && !isBehind && !isItsLoad, forMs);
+        return new Trouble(owner, carried, words, ways, isBehind, !isBehind && !isItsLoad, forMs);
     }
 
     /** A silent node is the failure detector's. A slow disk matters only if the owner's own log can't go round it. */
@@ -220,7 +228,7 @@ final class Troubles {
             return Cause.CPU;
         }
         return slowNodes
-                .presentCauseOf(owner.incarnation())
+                .presentCauseOf(owner.incarnation(), 1)
                 .filter(cause -> cause == Cause.NETWORK
                         || (cause == Cause.DISK && Slowness.isSlow(stages.logWriteMicros(), usual.logWriteMicros())))
                 .orElse(null);

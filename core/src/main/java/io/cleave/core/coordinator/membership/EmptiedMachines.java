@@ -129,7 +129,7 @@ public final class EmptiedMachines {
                 if (matters
                         && nodes.stream()
                                 .anyMatch(node -> slowNodes
-                                        .presentCauseOf(node.incarnation())
+                                        .presentCauseOf(node.incarnation(), 1)
                                         .isPresent())) {
                     weigh(machine, nodes, machines.size(), index, loads);
                 }

@@ -49,7 +49,7 @@ public final class SlowNodes {
 
     private record Heard(Timings timings, long at) {}
 
-    private record Spell(long since, long lastAt, Blame.Measure reason) {}
+    private record Spell(long since, long lastAt, double slowness, Blame.Measure reason) {}
 
     private final TermClock time;
     private final long overdueMs;
@@ -100,10 +100,14 @@ public final class SlowNodes {
         return last == null ? Strain.UNKNOWN : last.timings().strain();
     }
 
-    /** Why the node itself was slow when it was last judged, if it was. {@link #isSlow} goes on for a while after that. */
-    public Optional<Cause> presentCauseOf(Incarnation node) {
+    /**
+     * Why the node itself was slow when it was last judged, if it was. {@link #isSlow} goes on for a while after that.
+     *
+     * @param least see {@link io.cleave.core.metrics.Slowness#of}
+     */
+    public Optional<Cause> presentCauseOf(Incarnation node, double least) {
         return Optional.ofNullable(spells.get(node))
-                .filter(spell -> spell.lastAt() == judgedAt)
+                .filter(spell -> spell.lastAt() == judgedAt && spell.slowness() >= least)
                 .map(spell -> spell.reason().cause());
     }
 
@@ -174,6 +178,7 @@ public final class SlowNodes {
                     new Spell(
                             earlier == null ? time.now() : earlier.since(),
                             time.now(),
+                            verdict.slowness(),
                             earlier != null && verdict.slowness() < 1 ? earlier.reason() : verdict.reason()));
         } else if (earlier != null) {
             boolean isUnseen = earlier.reason().cause() == Cause.NETWORK && !isUsed;
