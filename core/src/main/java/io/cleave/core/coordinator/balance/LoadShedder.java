@@ -273,9 +273,14 @@ final class LoadShedder {
                         .formatted(facts, load.busiest().name()));
             }
             for (int ways = Math.max(2, trouble.ways()); ways > 1; ways--) {
-                List<Member> able = takersOf(trouble, loadOf(partition) / ways, loads.heapBytesOf(partition) / ways);
-                if (able.size() >= ways - 1) {
-                    takers.removeAll(able.subList(0, ways - 1));
+                double share = loadOf(partition) / ways;
+                List<Member> able = takersOf(trouble, share, loads.heapBytesOf(partition) / ways);
+                // The copies and followers of a soaring log are busy with that, until it is split.
+                long others = trouble.ways() < Troubles.MOST_WAYS
+                        ? 0
+                        : placement.lightestFirst().stream().filter(node -> placement.weightOf(node) < loadOf(partition) / 2).count();
+                if (Math.max(able.size(), others) >= ways - 1) {
+                    takers.removeAll(List.copyOf(able.subList(0, Math.min(able.size(), ways - 1))));
                     return act(
                             trouble,
                             "%s, so that is split %d ways".formatted(facts, ways),

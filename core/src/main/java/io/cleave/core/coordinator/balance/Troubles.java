@@ -67,10 +67,15 @@ final class Troubles {
     private static final long PLANNED_FOR_MS = 3000;
     private static final double AIM_PERCENT = 50;
 
+    /** A load that a starved node can't carry would fall behind at its next owner's next spell too, so it is divided into parts that won't. */
+    private static final int TOO_MUCH_IF_STARVED_PERCENT = 45;
+
+    private static final double SAFE_IF_STARVED_PERCENT = 20;
+
     /** Nobody knows how much is asked of an owner that is behind. */
     private static final int WAYS_IF_BEHIND = 4;
 
-    private static final int MOST_WAYS = 8;
+    static final int MOST_WAYS = 8;
     private static final long NEVER = -1;
 
     private static final class Watch {
@@ -210,16 +215,24 @@ final class Troubles {
                         : cause != null && busy < BUSY_PERCENT
                                 ? cause.words()
                                 : "%d%% of its CPU is in use".formatted(busy);
-        // On few cores the compilers take a part of what a new load needs, and a starved node catches up in bursts.
-        boolean hasSoared = busy >= TELLING_PERCENT && load.latest() > SOARED * load.steady();
-        boolean isItsLoad = willFill
-                || hasSoared
-                || busy >= BUSY_PERCENT
-                || (isBehind && cause == null && load.latest() > RISEN * load.steady());
+        int ways = waysFor(load, watch, busy, willFill, cause);
+        return new Trouble(owner, carried, words, ways, isBehind, !isBehind && ways == 1, forMs);
+    }
+
+    private static int waysFor(SteadyLoads.OfNode load, Watch watch, int busy, boolean willFill, @Nullable Cause cause) {
+        double rise = load.latest() / Math.max(1, load.steady());
+        boolean isTelling = busy >= TELLING_PERCENT;
         int needed = (int) Math.ceil(busy * watch.climb.factorAfter(PLANNED_FOR_MS) / AIM_PERCENT);
-        int least = isBehind ? (hasSoared ? MOST_WAYS : WAYS_IF_BEHIND) : 2;
-        int ways = isItsLoad ? Math.min(MOST_WAYS, Math.max(least, needed)) : 1;
-        return new Trouble(owner, carried, words, ways, isBehind, !isBehind && !isItsLoad, forMs);
+        int ways = willFill || busy >= BUSY_PERCENT ? Math.max(watch.isBehind ? WAYS_IF_BEHIND : 2, needed) : 1;
+        if (isTelling && rise > SOARED) {
+            ways = Math.max(ways, rise > SOARED * SOARED || watch.isBehind ? MOST_WAYS : WAYS_IF_BEHIND);
+        } else if (watch.isBehind && cause == null && rise > RISEN) {
+            // A starved node catches up in bursts, which are no rise.
+            ways = Math.max(ways, WAYS_IF_BEHIND);
+        } else if ((watch.isBehind && isTelling) || (cause == Cause.CPU && busy >= TOO_MUCH_IF_STARVED_PERCENT)) {
+            ways = Math.max(ways, (int) Math.ceil(Math.min(busy, BUSY_PERCENT) / SAFE_IF_STARVED_PERCENT));
+        }
+        return Math.min(MOST_WAYS, ways);
     }
 
     /** A silent node is the failure detector's. A slow disk matters only if the owner's own log can't go round it. */
