@@ -127,8 +127,9 @@ final class LoadShedder {
                 .toList();
         List<Relief> reliefs = new ArrayList<>();
         Look look = null;
-        for (Trouble trouble : found) {
-            Partition busiest = busiestOf(trouble.owner(), index);
+        for (Trouble each : found) {
+            Partition busiest = busiestOf(each.owner(), index);
+            Trouble trouble = each.isBehind() && troubles.hasSoared(busiest) ? each.spreadWidely() : each;
             if (trouble.ways() > 1 || trouble.isBehind() || isWorthAMove(busiest, LEAST_SHARE)) {
                 look = look == null ? new Look(index, isResting) : look;
                 reliefs.add(look.relieve(trouble, busiest));

@@ -11,4 +11,8 @@ import io.cleave.core.table.Member;
  * @param isOnlySlow whether it keeps up with its load, and has CPU to spare
  * @param forMs how long it has had trouble of any kind
  */
-record Trouble(Member owner, double load, String words, int ways, boolean isBehind, boolean isOnlySlow, long forMs) {}
+record Trouble(Member owner, double load, String words, int ways, boolean isBehind, boolean isOnlySlow, long forMs) {
+    Trouble spreadWidely() {
+        return new Trouble(owner, load, words, Troubles.MOST_WAYS, isBehind, false, forMs);
+    }
+}

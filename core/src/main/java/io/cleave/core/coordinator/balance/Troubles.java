@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator.balance;
 
+import io.cleave.core.table.Partition;
 import io.cleave.core.coordinator.membership.FailureDetector;
 import io.cleave.core.coordinator.membership.SlowNodes;
 import io.cleave.core.coordinator.state.PartitionLoads;
@@ -159,6 +160,12 @@ final class Troubles {
     /** Where most nodes are busy, a move costs more than it gains, unless its source has far more than the others. */
     boolean isBeyondHelp(Trouble trouble) {
         return 2 * busyNodes > nodes && !standsOut(trouble.load());
+    }
+
+    /** Its node's sum needn't show that, if the heat has just left another of its partitions. */
+    boolean hasSoared(Partition partition) {
+        return loads.totalOf(partition)
+                > Math.max((double) TIMES_THE_LEAST_TO_FILL * leastLoad, SOARED * loads.steady().of(partition));
     }
 
     private boolean standsOut(double load) {
