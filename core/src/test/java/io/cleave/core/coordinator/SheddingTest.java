@@ -22,12 +22,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A real coordinator sheds load among the scripted nodes of a {@link NoisyCluster}. */
 class SheddingTest {
     private static final int RECORDED_MACHINES = 50;
+    private static final double BEARABLE_IF_STARVED = 25_000;
     private static final Split.Terms PACED = new Split.Terms(10, false, -1, "ada", "");
 
     private NoisyCluster cluster = calm();
 
     @Test
     void aSlowOwnerLosesItsHotPartitionWholeWithinASecond() {
+        cluster.hotRate = BEARABLE_IF_STARVED;
         cluster.stolenCores[0] = 2.8;
         cluster.run(1000);
 
@@ -110,6 +112,7 @@ class SheddingTest {
 
     @Test
     void aHotPartitionGoesToTheQuickestOfMachinesThatAreNeverNamed() {
+        cluster.hotRate = BEARABLE_IF_STARVED;
         Arrays.fill(cluster.stolenCores, 0.6);
         cluster.stolenCores[1] = 1.6;
         cluster.stolenCores[9] = 0;
@@ -123,6 +126,18 @@ class SheddingTest {
         assertThat(cluster.hotPartitions())
                 .singleElement()
                 .matches(hot -> hot.owner().node() % 12 == 9);
+    }
+
+    @Test
+    void aLoadThatAStarvedNodeCannotCarryIsDividedAndAllOfItLeaves() {
+        cluster.stolenCores[0] = 4;
+        cluster.run(1000);
+        assertThat(cluster.hotPartitions()).hasSize(3);
+        assertThat(cluster.hasBacklog()).isFalse();
+
+        cluster.run(1000);
+        assertThat(cluster.hotPartitions())
+                .allMatch(hot -> cluster.stolenFrom(hot.owner().node()) == 0);
     }
 
     @Test
@@ -168,6 +183,7 @@ class SheddingTest {
 
     @Test
     void anOperatorsSplitFollowsAPartitionThatHasJustBeenMoved() {
+        cluster.hotRate = BEARABLE_IF_STARVED;
         long known = cluster.hotPartitions().get(0).id();
         cluster.stolenCores[0] = 2.8;
         cluster.run(1000);
@@ -224,6 +240,7 @@ class SheddingTest {
 
     @Test
     void aPartitionThatSlowsEachOwnerDownIsDividedAndNotChased() {
+        cluster.hotRate = BEARABLE_IF_STARVED;
         for (int step = 0; step < 300; step++) {
             Arrays.fill(cluster.stolenCores, 0);
             if (cluster.hotPartitions().size() == 1) {

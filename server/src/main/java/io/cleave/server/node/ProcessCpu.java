@@ -1,18 +1,18 @@
 package io.cleave.server.node;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.nio.charset.StandardCharsets;
-import java.math.BigInteger;
-import java.io.IOException;
 import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.ThreadMXBean;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Measures how near this process is to the end of its CPU: that of one thread, or that of the cores which it may use. It leaves out the
@@ -88,6 +88,8 @@ final class ProcessCpu {
 
     static int coresAllowedBy(String status) {
         Matcher mask = CPUS_ALLOWED.matcher(status);
-        return mask.find() ? Math.max(1, new BigInteger(mask.group(1).replace(",", ""), 16).bitCount()) : Integer.MAX_VALUE;
+        return mask.find()
+                ? Math.max(1, new BigInteger(mask.group(1).replace(",", ""), 16).bitCount())
+                : Integer.MAX_VALUE;
     }
 }

@@ -236,7 +236,7 @@ final class LoadShedder {
             // With as much again beside it, a partition is a fair share to give away.
             boolean movesWhole = (trouble.ways() == 1 || 2 * loadOf(busiest) <= trouble.load()) && !isChased;
             if (open != null && open.kind() != Split.Kind.REBALANCE) {
-                return relieveInSplit(trouble, busiest, open, facts, movesWhole);
+                return relieveInSplit(trouble, busiest, open, facts, movesWhole || (trouble.isSlow() && !isChased));
             }
             return movesWhole ? move(trouble, busiest, facts) : divide(trouble, busiest, facts);
         }
@@ -279,7 +279,9 @@ final class LoadShedder {
                 // The copies and followers of a soaring log are busy with that, until it is split.
                 long others = trouble.ways() < Troubles.MOST_WAYS
                         ? 0
-                        : placement.lightestFirst().stream().filter(node -> placement.weightOf(node) < loadOf(partition) / 2).count();
+                        : placement.lightestFirst().stream()
+                                .filter(node -> placement.weightOf(node) < loadOf(partition) / 2)
+                                .count();
                 if (Math.max(able.size(), others) >= ways - 1) {
                     takers.removeAll(List.copyOf(able.subList(0, Math.min(able.size(), ways - 1))));
                     return act(

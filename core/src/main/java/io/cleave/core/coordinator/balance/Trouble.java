@@ -8,11 +8,16 @@ import io.cleave.core.table.Member;
  * @param words what an operator is told
  * @param ways into how many parts its load should be divided; 1 if it is the machine's fault, and any quick node could take it all
  * @param isBehind whether its appends queue
- * @param isOnlySlow whether it keeps up with its load, and has CPU to spare
+ * @param isSlow whether its machine causes waits
  * @param forMs how long it has had trouble of any kind
  */
-record Trouble(Member owner, double load, String words, int ways, boolean isBehind, boolean isOnlySlow, long forMs) {
+record Trouble(Member owner, double load, String words, int ways, boolean isBehind, boolean isSlow, long forMs) {
+    /** Whether it keeps up with its load, and has CPU to spare. */
+    boolean isOnlySlow() {
+        return !isBehind && ways == 1;
+    }
+
     Trouble spreadWidely() {
-        return new Trouble(owner, load, words, Troubles.MOST_WAYS, isBehind, false, forMs);
+        return new Trouble(owner, load, words, Troubles.MOST_WAYS, isBehind, isSlow, forMs);
     }
 }

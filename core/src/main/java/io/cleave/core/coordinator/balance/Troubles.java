@@ -1,6 +1,5 @@
 package io.cleave.core.coordinator.balance;
 
-import io.cleave.core.table.Partition;
 import io.cleave.core.coordinator.membership.FailureDetector;
 import io.cleave.core.coordinator.membership.SlowNodes;
 import io.cleave.core.coordinator.state.PartitionLoads;
@@ -14,6 +13,7 @@ import io.cleave.core.metrics.Stages;
 import io.cleave.core.metrics.Strain;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
+import io.cleave.core.table.Partition;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -165,7 +165,9 @@ final class Troubles {
     /** Its node's sum needn't show that, if the heat has just left another of its partitions. */
     boolean hasSoared(Partition partition) {
         return loads.totalOf(partition)
-                > Math.max((double) TIMES_THE_LEAST_TO_FILL * leastLoad, SOARED * loads.steady().of(partition));
+                > Math.max(
+                        (double) TIMES_THE_LEAST_TO_FILL * leastLoad,
+                        SOARED * loads.steady().of(partition));
     }
 
     private boolean standsOut(double load) {
@@ -223,10 +225,11 @@ final class Troubles {
                                 ? cause.words()
                                 : "%d%% of its CPU is in use".formatted(busy);
         int ways = waysFor(load, watch, busy, willFill, cause);
-        return new Trouble(owner, carried, words, ways, isBehind, !isBehind && ways == 1, forMs);
+        return new Trouble(owner, carried, words, ways, isBehind, cause != null, forMs);
     }
 
-    private static int waysFor(SteadyLoads.OfNode load, Watch watch, int busy, boolean willFill, @Nullable Cause cause) {
+    private static int waysFor(
+            SteadyLoads.OfNode load, Watch watch, int busy, boolean willFill, @Nullable Cause cause) {
         double rise = load.latest() / Math.max(1, load.steady());
         boolean isTelling = busy >= TELLING_PERCENT;
         int needed = (int) Math.ceil(busy * watch.climb.factorAfter(PLANNED_FOR_MS) / AIM_PERCENT);
