@@ -3,6 +3,7 @@ package io.cleave.core.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Policy;
@@ -21,12 +22,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A real coordinator sheds load among the scripted nodes of a {@link NoisyCluster}. */
 class SheddingTest {
     private static final int RECORDED_MACHINES = 50;
+    private static final double BEARABLE_IF_STARVED = 25_000;
     private static final Split.Terms PACED = new Split.Terms(10, false, -1, "ada", "");
 
     private NoisyCluster cluster = calm();
 
     @Test
     void aSlowOwnerLosesItsHotPartitionWholeWithinASecond() {
+        cluster.hotRate = BEARABLE_IF_STARVED;
         cluster.stolenCores[0] = 2.8;
         cluster.run(1000);
 
@@ -108,6 +111,36 @@ class SheddingTest {
     }
 
     @Test
+    void aHotPartitionGoesToTheQuickestOfMachinesThatAreNeverNamed() {
+        cluster.hotRate = BEARABLE_IF_STARVED;
+        Arrays.fill(cluster.stolenCores, 0.6);
+        cluster.stolenCores[1] = 1.6;
+        cluster.stolenCores[9] = 0;
+        cluster.run(30_000);
+        assertThat(cluster.stage.nodes.get(1).following)
+                .as("its first follower")
+                .isEqualTo(Incarnation.NONE);
+        cluster.stolenCores[0] = 4;
+        cluster.run(1000);
+
+        assertThat(cluster.hotPartitions())
+                .singleElement()
+                .matches(hot -> hot.owner().node() % 12 == 9);
+    }
+
+    @Test
+    void aLoadThatAStarvedNodeCannotCarryIsDividedAndAllOfItLeaves() {
+        cluster.stolenCores[0] = 4;
+        cluster.run(1000);
+        assertThat(cluster.hotPartitions()).hasSize(3);
+        assertThat(cluster.hasBacklog()).isFalse();
+
+        cluster.run(1000);
+        assertThat(cluster.hotPartitions())
+                .allMatch(hot -> cluster.stolenFrom(hot.owner().node()) == 0);
+    }
+
+    @Test
     void oneHiccupMovesNothing() {
         cluster.hotRate = 10_000;
         cluster.stolenCores[0] = 6;
@@ -150,6 +183,7 @@ class SheddingTest {
 
     @Test
     void anOperatorsSplitFollowsAPartitionThatHasJustBeenMoved() {
+        cluster.hotRate = BEARABLE_IF_STARVED;
         long known = cluster.hotPartitions().get(0).id();
         cluster.stolenCores[0] = 2.8;
         cluster.run(1000);
@@ -206,6 +240,7 @@ class SheddingTest {
 
     @Test
     void aPartitionThatSlowsEachOwnerDownIsDividedAndNotChased() {
+        cluster.hotRate = BEARABLE_IF_STARVED;
         for (int step = 0; step < 300; step++) {
             Arrays.fill(cluster.stolenCores, 0);
             if (cluster.hotPartitions().size() == 1) {
@@ -214,7 +249,7 @@ class SheddingTest {
             cluster.run(100);
         }
 
-        assertThat(cluster.hotPartitions()).hasSizeGreaterThan(1);
+        assertThat(cluster.hotPartitions()).hasSize(2);
         assertThat(cluster.changes()).isLessThanOrEqualTo(3);
     }
 
@@ -282,8 +317,9 @@ class SheddingTest {
 
     /** Without shedding, 40% and 48% of the hot appends meet trouble on the recordings' machine 7. */
     @ParameterizedTest
-    @CsvSource({"400, 2", "1000, 1"})
-    void theRecordedSlowMachinesCauseFewMovesAndNoEviction(int nodes, int recording) throws IOException {
+    @CsvSource({"400, 2, 170", "1000, 1, 185"})
+    void theRecordedSlowMachinesCauseFewMovesAndNoEviction(int nodes, int recording, int mostRingVersions)
+            throws IOException {
         List<String> seconds = Files.readAllLines(Path.of("../workloads/stolen-cores-" + recording + ".csv"));
         cluster = new NoisyCluster(nodes, RECORDED_MACHINES);
         long ringBefore = cluster.stage.table.ringVersion();
@@ -298,7 +334,7 @@ class SheddingTest {
         assertThat(cluster.changes()).isBetween(1L, 12L);
         assertThat(cluster.stage.table.ringVersion() - ringBefore)
                 .as("with the machines that are emptied")
-                .isLessThanOrEqualTo(2L * seconds.size());
+                .isLessThanOrEqualTo(mostRingVersions);
         assertThat(cluster.stage.commits).noneMatch(commit -> commit.why().contains("evicted"));
     }
 

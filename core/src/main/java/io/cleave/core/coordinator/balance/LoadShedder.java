@@ -127,8 +127,9 @@ final class LoadShedder {
                 .toList();
         List<Relief> reliefs = new ArrayList<>();
         Look look = null;
-        for (Trouble trouble : found) {
-            Partition busiest = busiestOf(trouble.owner(), index);
+        for (Trouble each : found) {
+            Partition busiest = busiestOf(each.owner(), index);
+            Trouble trouble = each.isBehind() && troubles.hasSoared(busiest) ? each.spreadWidely() : each;
             if (trouble.ways() > 1 || trouble.isBehind() || isWorthAMove(busiest, LEAST_SHARE)) {
                 look = look == null ? new Look(index, isResting) : look;
                 reliefs.add(look.relieve(trouble, busiest));
@@ -223,11 +224,10 @@ final class LoadShedder {
                 return Relief.none(facts + ", but so much has been moved lately that it must wait");
             }
             Chase chase = chases.get(busiest.range());
-            // A host takes the CPU whatever its guest has to do, so that must happen twice in a row to blame the
-            // partition.
+            // Hosts turn slow whatever their guests do, so that must happen twice in a row to blame the partition.
             boolean isChased = chase != null
                     && time.since(chase.at()) < chase.lastsMs()
-                    && (chase.moves() > 1 || !trouble.lacksCpu());
+                    && (chase.moves() > 1 || !trouble.isOnlySlow());
             if (isChased
                     && trouble.ways() == 1
                     && loadOf(busiest) < (double) Troubles.TIMES_THE_LEAST_TO_FILL * leastLoad) {
@@ -236,7 +236,7 @@ final class LoadShedder {
             // With as much again beside it, a partition is a fair share to give away.
             boolean movesWhole = (trouble.ways() == 1 || 2 * loadOf(busiest) <= trouble.load()) && !isChased;
             if (open != null && open.kind() != Split.Kind.REBALANCE) {
-                return relieveInSplit(trouble, busiest, open, facts, movesWhole);
+                return relieveInSplit(trouble, busiest, open, facts, movesWhole || (trouble.isSlow() && !isChased));
             }
             return movesWhole ? move(trouble, busiest, facts) : divide(trouble, busiest, facts);
         }
@@ -274,9 +274,16 @@ final class LoadShedder {
                         .formatted(facts, load.busiest().name()));
             }
             for (int ways = Math.max(2, trouble.ways()); ways > 1; ways--) {
-                List<Member> able = takersOf(trouble, loadOf(partition) / ways, loads.heapBytesOf(partition) / ways);
-                if (able.size() >= ways - 1) {
-                    takers.removeAll(able.subList(0, ways - 1));
+                double share = loadOf(partition) / ways;
+                List<Member> able = takersOf(trouble, share, loads.heapBytesOf(partition) / ways);
+                // The copies and followers of a soaring log are busy with that, until it is split.
+                long others = trouble.ways() < Troubles.MOST_WAYS
+                        ? 0
+                        : placement.lightestFirst().stream()
+                                .filter(node -> placement.weightOf(node) < loadOf(partition) / 2)
+                                .count();
+                if (Math.max(able.size(), others) >= ways - 1) {
+                    takers.removeAll(List.copyOf(able.subList(0, Math.min(able.size(), ways - 1))));
                     return act(
                             trouble,
                             "%s, so that is split %d ways".formatted(facts, ways),
@@ -322,13 +329,16 @@ final class LoadShedder {
                             .noneMatch(child -> child.destination().node() == node.id()))
                     .filter(node -> topics < FEW_TOPICS || follows.test(node))
                     .min(Comparator.comparing((Member node) -> !follows.test(node))
-                            .thenComparing(placement::isUnsteady));
+                            .thenComparing(placement::isRisky));
         }
 
-        /** Those that would then have less than a full owner has now, or not much more than a slow one. */
+        /**
+         * Those that would then have less than a full owner has now, or not much more than a slow one. One that is behind is asked for
+         * more than it reports.
+         */
         private List<Member> takersOf(Trouble trouble, double load, long heapBytes) {
-            double most =
-                    (trouble.ways() > 1 ? 0.9 : 1.5) * Math.max(trouble.load(), placement.weightOf(trouble.owner()));
+            double most = (trouble.ways() > 1 && !trouble.isBehind() ? 0.9 : 1.5)
+                    * Math.max(trouble.load(), placement.weightOf(trouble.owner()));
             return takers.stream()
                     .filter(node -> placement.weightOf(node) + load < most && placement.hasRoom(node, heapBytes))
                     .toList();

@@ -13,6 +13,7 @@ import io.cleave.core.metrics.Stages;
 import io.cleave.core.metrics.Strain;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
+import io.cleave.core.table.Partition;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,6 +25,12 @@ import org.jspecify.annotations.Nullable;
 final class Troubles {
     /** Longer than one hiccup shows in a node's {@link Strain}. */
     private static final long PROOF_MS = 300;
+
+    /** A hot log's large entries take longer than the median log's, so its messages must be this much over the mark to count at once. */
+    private static final double FAR_SLOWER = 2;
+
+    /** Trouble comes in fits, so one good report doesn't end it. */
+    private static final long LULL_MS = 250;
 
     /** A log leaves a slow disk by itself, and a full thread may only be writing a checkpoint. */
     private static final long LONG_PROOF_MS = 1000;
@@ -53,7 +60,7 @@ final class Troubles {
     static final int TIMES_THE_LEAST_TO_FILL = 5;
 
     private static final double RISEN = 1.3;
-    private static final double SOARED = 3;
+    private static final double SOARED = 2;
 
     /** A split starts when the owner would be full this soon, and makes parts that would be half full after the longer time. */
     private static final long FULL_WITHIN_MS = 1500;
@@ -61,15 +68,22 @@ final class Troubles {
     private static final long PLANNED_FOR_MS = 3000;
     private static final double AIM_PERCENT = 50;
 
+    /** A load that a starved node can't carry would fall behind at its next owner's next spell too, so it is divided into parts that won't. */
+    private static final int TOO_MUCH_IF_STARVED_PERCENT = 45;
+
+    private static final double SAFE_IF_STARVED_PERCENT = 20;
+
     /** Nobody knows how much is asked of an owner that is behind. */
     private static final int WAYS_IF_BEHIND = 4;
 
-    private static final int MOST_WAYS = 8;
+    static final int MOST_WAYS = 8;
     private static final long NEVER = -1;
 
     private static final class Watch {
         final Climb climb = new Climb();
         long troubledSince = NEVER;
+        long troubledAt;
+        boolean isBehind;
     }
 
     private final int leastLoad;
@@ -135,7 +149,10 @@ final class Troubles {
                 risenNodes += load.latest() > RISEN * load.steady() ? 1 : 0;
                 nodes++;
                 coldNodes += failureDetector.writableForMs(member.incarnation()) < COLD_MS ? 1 : 0;
-                busyNodes += slowNodes.strainOf(member.incarnation()).busyPercent() >= BUSY_PERCENT ? 1 : 0;
+                Watch watch = watches.get(member.incarnation());
+                boolean isBusy = (watch != null && watch.isBehind)
+                        || slowNodes.strainOf(member.incarnation()).busyPercent() >= BUSY_PERCENT;
+                busyNodes += isBusy ? 1 : 0;
             }
         }
     }
@@ -143,6 +160,14 @@ final class Troubles {
     /** Where most nodes are busy, a move costs more than it gains, unless its source has far more than the others. */
     boolean isBeyondHelp(Trouble trouble) {
         return 2 * busyNodes > nodes && !standsOut(trouble.load());
+    }
+
+    /** Its node's sum needn't show that, if the heat has just left another of its partitions. */
+    boolean hasSoared(Partition partition) {
+        return loads.totalOf(partition)
+                > Math.max(
+                        (double) TIMES_THE_LEAST_TO_FILL * leastLoad,
+                        SOARED * loads.steady().of(partition));
     }
 
     private boolean standsOut(double load) {
@@ -173,13 +198,20 @@ final class Troubles {
                 && watch.climb.isSteady()
                 && busy * watch.climb.factorAfter(FULL_WITHIN_MS) >= 100;
         Cause cause = slownessOf(owner, strain, stages, usual);
+        watch.isBehind = isBehind;
         if (!isBehind && !willFill && cause == null && busy < NEARLY_FULL_PERCENT) {
-            watch.troubledSince = NEVER;
+            watch.troubledSince = time.since(watch.troubledAt) > LULL_MS ? NEVER : watch.troubledSince;
             return null;
         }
+        watch.troubledAt = time.now();
         watch.troubledSince = watch.troubledSince == NEVER ? time.now() : watch.troubledSince;
         long forMs = time.since(watch.troubledSince);
-        boolean isFelt = isBehind || (cause != null && cause != Cause.DISK);
+        boolean isFelt = isBehind
+                || cause == Cause.CPU
+                || (cause == Cause.NETWORK
+                        && slowNodes
+                                .presentCauseOf(owner.incarnation(), FAR_SLOWER)
+                                .isPresent());
         double carried = Math.max(load.latest(), load.steady());
         long proofMs = !standsOut(carried) ? ORDINARY_PROOF_MS : willFill ? 0 : isFelt ? PROOF_MS : LONG_PROOF_MS;
         if (forMs < (isInUpheaval() ? UPHEAVAL_PROOF_MS : proofMs)) {
@@ -192,11 +224,25 @@ final class Troubles {
                         : cause != null && busy < BUSY_PERCENT
                                 ? cause.words()
                                 : "%d%% of its CPU is in use".formatted(busy);
-        boolean isItsLoad = willFill || busy >= BUSY_PERCENT || (isBehind && load.latest() > RISEN * load.steady());
+        int ways = waysFor(load, watch, busy, willFill, cause);
+        return new Trouble(owner, carried, words, ways, isBehind, cause != null, forMs);
+    }
+
+    private static int waysFor(
+            SteadyLoads.OfNode load, Watch watch, int busy, boolean willFill, @Nullable Cause cause) {
+        double rise = load.latest() / Math.max(1, load.steady());
+        boolean isTelling = busy >= TELLING_PERCENT;
         int needed = (int) Math.ceil(busy * watch.climb.factorAfter(PLANNED_FOR_MS) / AIM_PERCENT);
-        int least = !isBehind ? 2 : load.latest() > SOARED * load.steady() ? MOST_WAYS : WAYS_IF_BEHIND;
-        int ways = isItsLoad ? Math.min(MOST_WAYS, Math.max(least, needed)) : 1;
-        return new Trouble(owner, carried, words, ways, isBehind, cause == Cause.CPU && !isBehind && !isItsLoad, forMs);
+        int ways = willFill || busy >= BUSY_PERCENT ? Math.max(watch.isBehind ? WAYS_IF_BEHIND : 2, needed) : 1;
+        if (isTelling && rise > SOARED) {
+            ways = Math.max(ways, rise > SOARED * SOARED || watch.isBehind ? MOST_WAYS : WAYS_IF_BEHIND);
+        } else if (watch.isBehind && cause == null && rise > RISEN) {
+            // A starved node catches up in bursts, which are no rise.
+            ways = Math.max(ways, WAYS_IF_BEHIND);
+        } else if ((watch.isBehind && isTelling) || (cause == Cause.CPU && busy >= TOO_MUCH_IF_STARVED_PERCENT)) {
+            ways = Math.max(ways, (int) Math.ceil(Math.min(busy, BUSY_PERCENT) / SAFE_IF_STARVED_PERCENT));
+        }
+        return Math.min(MOST_WAYS, ways);
     }
 
     /** A silent node is the failure detector's. A slow disk matters only if the owner's own log can't go round it. */
@@ -205,7 +251,7 @@ final class Troubles {
             return Cause.CPU;
         }
         return slowNodes
-                .presentCauseOf(owner.incarnation())
+                .presentCauseOf(owner.incarnation(), 1)
                 .filter(cause -> cause == Cause.NETWORK
                         || (cause == Cause.DISK && Slowness.isSlow(stages.logWriteMicros(), usual.logWriteMicros())))
                 .orElse(null);

@@ -14,6 +14,7 @@ import io.cleave.core.table.Table;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,14 +42,22 @@ public final class SlowNodes {
 
     private static final double FORGOTTEN_SHARE = 0.005;
 
+    private static final double NOISE_REMEMBERED_MS = 20_000;
+
+    /** So that one long stop doesn't outweigh all else. */
+    private static final double MOST_NOISE = 2;
+
     private record Heard(Timings timings, long at) {}
 
-    private record Spell(long since, long lastAt, Blame.Measure reason) {}
+    private record Spell(long since, long lastAt, double slowness, Blame.Measure reason) {}
 
     private final TermClock time;
     private final long overdueMs;
     private final Map<Incarnation, Heard> heard = new HashMap<>();
     private final Map<Integer, Double> slowShares = new HashMap<>();
+    private final Map<String, Double> noiseByMachine = new HashMap<>();
+    private double usualNoise;
+    private double leastNoise;
     private Map<Incarnation, Spell> spells = Map.of();
     private List<Integer> slow = List.of();
     private ClusterWaits waits = ClusterWaits.UNKNOWN;
@@ -73,15 +82,32 @@ public final class SlowNodes {
         return slowShares.getOrDefault(node, 0.0);
     }
 
+    /**
+     * How much nearer to being slow the machine has lately been than the median one, where 1 is the whole way from no waits at all. It
+     * ranks the machines that are never named, and is below 0 for the quickest.
+     */
+    public double noiseOf(String machine) {
+        return noiseByMachine.getOrDefault(machine, usualNoise) - usualNoise;
+    }
+
+    /** The same, of the quickest machine. */
+    double leastNoise() {
+        return leastNoise - usualNoise;
+    }
+
     public Strain strainOf(Incarnation node) {
         Heard last = heard.get(node);
         return last == null ? Strain.UNKNOWN : last.timings().strain();
     }
 
-    /** Why the node itself was slow when it was last judged, if it was. {@link #isSlow} goes on for a while after that. */
-    public Optional<Cause> presentCauseOf(Incarnation node) {
+    /**
+     * Why the node itself was slow when it was last judged, if it was. {@link #isSlow} goes on for a while after that.
+     *
+     * @param least see {@link io.cleave.core.metrics.Slowness#of}
+     */
+    public Optional<Cause> presentCauseOf(Incarnation node, double least) {
         return Optional.ofNullable(spells.get(node))
-                .filter(spell -> spell.lastAt() == judgedAt)
+                .filter(spell -> spell.lastAt() == judgedAt && spell.slowness() >= least)
                 .map(spell -> spell.reason().cause());
     }
 
@@ -99,6 +125,7 @@ public final class SlowNodes {
             return;
         }
         remember(Math.min(1, time.since(judgedAt) / REMEMBERED_MS));
+        double noiseWeight = Math.min(1, time.since(judgedAt) / NOISE_REMEMBERED_MS);
         judgedAt = time.now();
         heard.keySet().removeIf(node -> !table.isLive(node));
         Map<Integer, Blame.Report> reports = new TreeMap<>();
@@ -109,12 +136,17 @@ public final class SlowNodes {
         Blame blame = new Blame(reports);
         Map<Incarnation, Spell> lasting = new HashMap<>();
         List<ClusterWaits.OfNode> nodes = new ArrayList<>();
+        Map<String, DoubleSummaryStatistics> noises = new HashMap<>();
         reports.forEach((id, report) -> {
-            judge(memberOf(id, table).incarnation(), blame.on(report), blame.lagMicros(id) > 0, lasting);
+            Blame.Verdict verdict = blame.on(report);
+            noises.computeIfAbsent(report.node().machine(), first -> new DoubleSummaryStatistics())
+                    .accept(Math.min(MOST_NOISE, verdict.slowness()));
+            judge(memberOf(id, table).incarnation(), verdict, blame.lagMicros(id) > 0, lasting);
             nodes.add(new ClusterWaits.OfNode(
                     id, report.node().machine(), report.timings().stages(), blame.lagMicros(id)));
         });
         spells = lasting;
+        rememberNoise(noises, noiseWeight);
         waits = new ClusterWaits(blame.usual(), nameCulprits(table), nodes);
     }
 
@@ -122,6 +154,20 @@ public final class SlowNodes {
         slowShares.replaceAll((node, share) -> share * (1 - weight));
         slow.forEach(node -> slowShares.merge(node, weight, Double::sum));
         slowShares.entrySet().removeIf(share -> share.getValue() < FORGOTTEN_SHARE && !isSlow(share.getKey()));
+    }
+
+    private void rememberNoise(Map<String, DoubleSummaryStatistics> noises, double weight) {
+        noiseByMachine.keySet().retainAll(noises.keySet());
+        noises.forEach((machine, now) -> {
+            double was = noiseByMachine.getOrDefault(machine, usualNoise);
+            noiseByMachine.put(machine, was + weight * (now.getAverage() - was));
+        });
+        double[] sorted = noiseByMachine.values().stream()
+                .mapToDouble(each -> each)
+                .sorted()
+                .toArray();
+        usualNoise = sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+        leastNoise = sorted.length == 0 ? 0 : sorted[0];
     }
 
     private void judge(Incarnation node, Blame.Verdict verdict, boolean isUsed, Map<Incarnation, Spell> lasting) {
@@ -132,6 +178,7 @@ public final class SlowNodes {
                     new Spell(
                             earlier == null ? time.now() : earlier.since(),
                             time.now(),
+                            verdict.slowness(),
                             earlier != null && verdict.slowness() < 1 ? earlier.reason() : verdict.reason()));
         } else if (earlier != null) {
             boolean isUnseen = earlier.reason().cause() == Cause.NETWORK && !isUsed;
