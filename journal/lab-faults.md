@@ -15,6 +15,22 @@ Landing in time is checked afterwards and not assumed. The lab compares the land
 coordinator drew up the commit that ended the phase. That is earlier than the commit itself, so a doubtful case counts as
 a miss.
 
+### Without a race
+
+The new hand-over takes a few milliseconds, so the lab would have begun to lose. Four of the build's workloads strike at the cutover.
+
+| option | verdict |
+| --- | --- |
+| Ask for the split as held, and release it when the fault is aimed. | It holds only before the cutover. And a split that needs its operator afterwards no longer shows that a successor finishes it. It is used only before an `abort`. |
+| Stop the coordinator on seeing the commit. | It is the same race. |
+| A switch in the coordinator. | Test code would ship, and older builds would lack it. |
+| Hold the commit that ends the phase. | It disturbs nothing while the lab wins. But when it loses, the hand-over is over, and only its record is still in the phase. |
+| **Keep the store's answer from the coordinator, by a Java agent.** | Chosen. The fault always lands at the phase's start, as it nearly did before. Later moments of a hand-over are left to the simulator and the audits. |
+
+A gate is a file that the coordinator waits at, for 5 s at most. A conversation over a socket was the first design, and proved needless once each split's key was known beforehand.
+With the lab itself frozen for 4 s across a cutover, its next fault still landed in that phase. All 18 of the build's workloads were run once with the new hand-over and shedding on, at a load of about 90, and 17 passed.
+`store-pause` failed, since its split's intent took 3.5 s on that machine and its traffic ended first. It then passed twice at the same load. That isn't mended: the workload has about 3 s to spare.
+
 ### After the whole store was paused
 
 A copy goes on while the store is frozen, so the cutover is committed as soon as a coordinator has the lease again, and the
@@ -81,6 +97,7 @@ A workload must not fail because Cleave has made relays needless, so a random ma
 
 **A split of a hot partition that Cleave has already divided** takes its busiest piece. At the workload's own pace a piece of an eighth would end eight times sooner, and the faults that follow
 would strike after it. So the pace is scaled with the piece.
+Scaling by the piece's range alone was a wrong guess. A piece's load is lopsided, so its cut moved 233 of about 1,000 topics, and a split that should have lasted 37 s ended after 13. The lab now sets the pace again once it knows the cut.
 
 **With `at_phase`, the hot targets are looked up once a second.** The first version looked after every commit, and missed the cutover in both of its runs, by 5 and 265 ms, on a host with a load of 200.
 Other targets missed it once in seven on that host. After the change it struck in time in both runs, but the host was calmer, so the cause isn't proved.

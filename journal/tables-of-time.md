@@ -31,3 +31,15 @@ The method misses further wake-ups and packets.
 
 Timing couldn't settle it. At 40,000 appends a second on an idle machine, after 22 s of warm-up, `dd0c27e` used 4.92, 5.47 and 4.87 cores, and `7792615f` used 5.45, 5.35 and 5.43.
 The median is 10% higher but within the old range, and that commit has many other changes. It needs longer runs.
+
+## Figures once Cleave moves load by itself
+
+| figure | what changed, and why |
+| --- | --- |
+| `splits_done`, `splits_aborted` | They still count Cleave's own splits, as the public workloads need. So `splits_unasked` and `splits_refused` stand beside them, and those that answer the read-back are left out. |
+| `split_pause_ms` | It now counts relief's moves too. |
+| `largest_child_share` | It leaves out splits from before the warm-up, which were cut for the load of writing the topics' history. |
+| `topics_copied_twice` | It counts what a node sent twice, so a paced split, which reads a log, has 0 whatever happens. `topics_read_twice` shows what was repeated. |
+| `recovery_s` | It read 0 for a restart that took 49 s. The cluster had been behind, so appends from before the fault waited through it, and twice their 46 s passed for normal. Such seconds no longer count as "before". |
+
+At full size three starved load machines had 76% of the late hot appends. The table without slow load machines tells those apart by their ordinary appends. It has a unit test, and hasn't been compared with that run's own analysis.
