@@ -25,6 +25,9 @@ public final class Load implements AutoCloseable {
     /** Well below what one thread can send, which leaves a lane room to catch up after a hiccup. */
     private static final int APPENDS_PER_LANE_SECOND = 50_000;
 
+    /** Each append to a stock producer wakes that one's thread, which took most of a lane at 50,000 a second. */
+    private static final int STOCK_APPENDS_PER_LANE_SECOND = 15_000;
+
     private static final int MAX_LANES = 16;
 
     private final Workload.Traffic traffic;
@@ -59,8 +62,9 @@ public final class Load implements AutoCloseable {
         readers = new Readers(workload, plan, endpoints, history, recorder);
         transactions = new Transactions(workload, plan, endpoints, history);
         backlog = new Backlog(workload, plan, endpoints, history);
-        int here = (int) Math.max(
-                1, Math.min(MAX_LANES, Math.ceil(traffic.peakRate() / share.count() / APPENDS_PER_LANE_SECOND)));
+        int perLane =
+                traffic.client() == Workload.Client.CLEAVE ? APPENDS_PER_LANE_SECOND : STOCK_APPENDS_PER_LANE_SECOND;
+        int here = (int) Math.max(1, Math.min(MAX_LANES, Math.ceil(traffic.peakRate() / share.count() / perLane)));
         lanes = IntStream.range(0, here)
                 .parallel()
                 .mapToObj(i -> new Lane(
