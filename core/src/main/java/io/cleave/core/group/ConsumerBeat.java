@@ -54,9 +54,20 @@ public record ConsumerBeat(
         answer.accept(coordinator.consumers().heartbeat(this));
     }
 
+    /** A build of the level before could read the group, but would refuse its members. */
     @Override
     public int formatLevel() {
-        return FormatLevel.SEVENTH;
+        return FormatLevel.EIGHTH;
+    }
+
+    /** A leave says nothing else that counts. */
+    public static ConsumerBeat leaveOf(String groupId, Sender sender) {
+        return new ConsumerBeat(
+                groupId, sender, new GroupMember.Client("", "", 0, 0), null, null, List.of(), null, null);
+    }
+
+    public boolean isLeave() {
+        return sender.generation() < JOIN;
     }
 
     /** Whether it could undo a later one, if it were late. Any other is ordered by its epoch. */

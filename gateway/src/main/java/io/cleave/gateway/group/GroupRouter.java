@@ -13,7 +13,6 @@ import io.cleave.server.kafka.group.ConsumerBeats;
 import io.cleave.server.kafka.group.FindCoordinatorApi;
 import io.cleave.server.kafka.group.OffsetDeleteRequest;
 import io.cleave.server.kafka.memory.MemoryPool;
-import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.RepeatedCommits;
 import java.time.Duration;
@@ -148,12 +147,9 @@ public final class GroupRouter {
     }
 
     public void consumerHeartbeat(KafkaRequest request) {
-        if (!Api.HAS_CONSUMER_PROTOCOL) {
-            ConsumerBeats.refuseAsSwitchedOff(request);
-            return;
-        }
         ConsumerGroupHeartbeatRequestData beat = request.parse(new ConsumerGroupHeartbeatRequestData());
         VerbatimCall call = promptCall(request, beat.groupId(), GroupRouter::errorOfConsumerBeat)
+                .ifUnknownToNode(RawMessage.of(ConsumerBeats.refusalDuringUpgrade(), request.version()))
                 .onAnswer(response -> pass(request, response));
         if (beat.memberEpoch() > 0 && beat.topicPartitions() == null) {
             forwarder.forward(request, call);

@@ -62,6 +62,9 @@ public enum Api {
     CONSUMER_GROUP_DESCRIBE(
             ApiKeys.CONSUMER_GROUP_DESCRIBE, 0, 1, GROUP_OWNER, CHANGES_NOTHING, OTHER, BY_SIZE, BY_NAME),
     API_VERSIONS(ApiKeys.API_VERSIONS, 0, 5, RECEIVER, CHANGES_NOTHING, OTHER, BY_SIZE, ANY_TOKEN),
+    /** A first login is answered before the connection is admitted. These two rows are for its renewals. */
+    SASL_HANDSHAKE(ApiKeys.SASL_HANDSHAKE, 0, 1, RECEIVER, CHANGES_NOTHING, OTHER, BY_SIZE, ANY_TOKEN),
+    SASL_AUTHENTICATE(ApiKeys.SASL_AUTHENTICATE, 0, 2, RECEIVER, CHANGES_NOTHING, OTHER, BY_SIZE, ANY_TOKEN),
     CREATE_TOPICS(ApiKeys.CREATE_TOPICS, 2, 7, ANY_NODE, CLAIM_AND_TICKET, TOPIC_CHANGE, BY_SIZE, BY_NAME),
     CREATE_PARTITIONS(ApiKeys.CREATE_PARTITIONS, 0, 3, ANY_NODE, CLAIM_AND_LIFE, TOPIC_CHANGE, BY_SIZE, BY_NAME),
     DELETE_TOPICS(ApiKeys.DELETE_TOPICS, 1, 6, CONTROLLER, CLAIM_AND_LIFE, TOPIC_CHANGE, BY_SIZE, BY_NAME),
@@ -94,13 +97,6 @@ public enum Api {
     LIST_TRANSACTIONS(ApiKeys.LIST_TRANSACTIONS, 0, 1, EVERY_NODE, CHANGES_NOTHING, OTHER, BY_SIZE, BY_NAME),
     DESCRIBE_TRANSACTIONS(
             ApiKeys.DESCRIBE_TRANSACTIONS, 0, 0, TRANSACTION_OWNER, CHANGES_NOTHING, OTHER, BY_SIZE, BY_NAME);
-
-    /**
-     * Lets consumers use {@code group.protocol=consumer}, in which a rebalance stops only the partitions that move. It is off until
-     * it has passed what journal/consumer-protocol.md lists, and until then its stored bytes may change. To try it on a cluster
-     * that you can throw away, give every node and gateway -Dcleave.consumer.protocol=true.
-     */
-    public static final boolean HAS_CONSUMER_PROTOCOL = Boolean.getBoolean("cleave.consumer.protocol");
 
     /** Who serves a request. */
     public enum Target {
@@ -180,10 +176,6 @@ public enum Api {
     public static ApiVersionsResponseData advertised() {
         ApiVersionsResponseData response = new ApiVersionsResponseData();
         for (Api api : ALL) {
-            // It is answered all the same, since a gateway that has the protocol may pass it on.
-            if (api == CONSUMER_GROUP_DESCRIBE && !HAS_CONSUMER_PROTOCOL) {
-                continue;
-            }
             response.apiKeys()
                     .add(new ApiVersion()
                             .setApiKey(api.key.id)
