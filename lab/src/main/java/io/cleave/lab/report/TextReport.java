@@ -83,10 +83,10 @@ final class TextReport {
                 + waits("after", new Span(splitting.end(), timeline.whole().end()), timeline);
     }
 
-    /** The rebalancer's moves are the first to be left out, and then those before the clock started. */
+    /** The largest, in order of time. */
     private static List<String> unasked(Timeline timeline) {
         List<String> lines = timeline.unasked.stream()
-                .sorted(Comparator.comparing(Unasked::isRebalancing).thenComparing(each -> each.beganS() < 0))
+                .sorted(Comparator.comparingLong(Unasked::weight).reversed())
                 .limit(UNASKED_SHOWN)
                 .sorted(Comparator.comparingDouble(Unasked::beganS))
                 .map(each -> "at %s s, %s".formatted(text(each.beganS()), each.describe()))

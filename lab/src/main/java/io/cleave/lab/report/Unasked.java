@@ -80,9 +80,9 @@ record Unasked(double beganS, String why, Optional<Change> change) {
                 .orElse("intervention");
     }
 
-    boolean isRebalancing() {
-        return change.filter(each -> each.split().kind() == Split.Kind.REBALANCE)
-                .isPresent();
+    /** Its topics. An intervention outweighs any change, since it alters what the workload asked for. */
+    long weight() {
+        return change.map(each -> each.split().movingTopics()).orElse(Long.MAX_VALUE);
     }
 
     String describe() {
