@@ -99,7 +99,21 @@ That is the old copy without its staging, cursors, resumption and self-chosen pa
 Its fault was that it needed the source. Now a pull that gets nothing for 250 ms has the log replayed beside it, and whichever is ready first is used. The reverse holds too.
 The heir of a destination that died while rewriting pulls the sealed range in the same way, so a second failure reads only the short continuing log.
 
+A pull gives the source's memory and a replay its log, and a continuing log's records must apply alike to both. Everything in which the two can differ was gone through:
+
+| difference | why it does no harm |
+| --- | --- |
+| the clock of a record of changes | It [did](bugs/heir-forgets-earlier-changes.md), until a clock that is ahead stopped counting as a new record. |
+| notes that stay in memory on full disks | The log says that notes are missing, so every later owner doubts older connections. They also carry a stamp that no entry had, which would have made an heir doubt the whole range, so a sealing pull now causes a write. |
+| producers that a checkpoint forgets | The topic gets a new stamp. |
+| tombstones that were dropped before the split | Whatever is logged of a tombstone is written whole. |
+| counted ages and sizes, and the watch on producers | Each owner works them out anew, and `ReplayAudit` lists them. |
+| groups and transactional ids | Only logged changes alter them, apart from their records of changes. |
+
 An earlier build forgets idle producers without a new stamp. What is pulled from one is therefore rewritten first, which lasts only until the upgrade ends.
+
+Among 400 nodes, slow sources answered resent first pulls two or three times in 86 of 1,382 moves, so a source now answers one only once a second. And a destination whose log stalled for a moment pulled 17,000 topics
+in vain from a source that was already behind, so a large range now gives the log 2 s.
 
 A first version sent every paced move to the log. The rebalancer's moves all have a pace, so only an operator's counts now.
 
@@ -221,6 +235,24 @@ These are single runs. The first four ran in pairs on one machine, whose host wi
 - **The split's duration was the rewrite.** It took one step of 64 KB in each turn of the thread, and an overloaded thread's turns last 5 to 9 ms. It now makes up for that, and has twice as much under way.
 - **28 ms of the pause in `hot-split` was one read.** A bookie forgot a fresh entry once one follower had had it. With three followers the other two went on to further bookies, over links that weren't open yet.
 - **In `large-nodes` the heir's part is 35 to 40 ms.** The rest is finding out: 200 ms after the stall and 355 after the kill, and 25 to 90 to close the log.
+
+### Replaying small entries in runs
+
+A quiet log's entries were asked for singly. A replay now orders runs of them, once its recent entries average under 16 KB, and leaves to single reads whatever doesn't come soon. Large entries stay with those, whose pace suits slow links.
+Five nodes with 200,000 topics and 2,000 appends a second each were all restarted, on 12 cores, three times each way in turn. Each replay read 20 to 29 MB in a JVM that had just started; a few shorter ones are left out.
+
+| | singly | in runs |
+| --- | --- | --- |
+| a replay, s | 2.4 to 4.2 | 1.4 to 2.6 |
+| the longest wait, s | 12.6, 11.6, 13.0 | 10.0, 10.4, 10.1 |
+
+`hot-split` ran beside that on the other 20 cores, cut to 30 s. With fresh entries kept for every follower, its pause was 8 to 14 ms in six runs, and its worst second 12 to 28 ms against 11 to 48 before the split.
+The staged copy had paused for 2 to 7 ms, since its last changes came with the seal's answer.
+
+### Planning without the source
+
+From the request to the intent took 92 ms in `hot-split` and 111 ms in `big-split`, of which the survey was 55 and 83. Among 400 nodes it took 0.64 s. After 150 ms a busy partition is therefore cut evenly by hash, from its last report.
+Surveying hot partitions ahead of time was rejected, since each survey takes 45 ms of turns on the hot thread.
 
 ## What comes next
 

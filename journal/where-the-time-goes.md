@@ -2,9 +2,90 @@
 
 This file gets a table for the main job at full size before each round of speed work, and after each big change. The newest comes first.
 
+## With a budget of moves, and a client that keeps its relay
+
+**The question.** Machines are now ranked by their measured waits, followers lie on different machines, moves off slow ones have a budget, and a client whose nodes are all late keeps its relay. Does a starved load machine still cost seconds, and are the seconds after the split under 100 ms?
+
+The build was a trial merge of those changes on top of fc94200, which also had the new sizing and the cache for live readers. The runs followed each other on a third set of machines, and each kept every promise.
+**This set was calmer,** with 45 and 33 cores withheld, and no load machine was starved as badly as before. So these runs don't show whether the client's change works. A bare round trip took 6 to 7 ms, and over 13 to 18 ms a tenth of the time.
+
+| `kestrel.yaml` | limit | the trial | dd0c27e | the trial again |
+| --- | ---: | ---: | ---: | ---: |
+| **worst second's p99 in the window, ms** | the target is 100 | **158** | **340** | **231** |
+| the same without the load machines that were slow in that second | | 155 | not measured | 229 |
+| seconds over 100 ms, of 32, with and without those | | 6 and 3 | | 24 and 6 |
+| worst second's p99 in the whole run, ms | | 257 | 1,016 | 338 |
+| hot appends after the split: typical and p99, ms | 13 to 15 | 37 and 89 | 30 and 138 | 36 and 124 |
+| all appends: typical and p99, ms | 13 to 15 | 27 and 141 | 25 and 410 | 25 and 121 |
+| the longest wait, s | the target is 1 | 1.02 | 12.1 | 0.88 |
+| the split from its command, s | 0.15 | 0.9 | 1.6 | 0.8 |
+| the servers' cores | 19 | 106 | 122 | 101 |
+| moves | | 294 | 0 | 280 |
+| healthy nodes evicted during the traffic | 0 | 0 | 0 | 0 |
+
+| the first run's split; seconds from the command until | half | 90% | the last |
+| --- | ---: | ---: | ---: |
+| the intent is committed | | | 0.32 |
+| the cutover is committed | | | 0.44 |
+| the child is adopted | | | 0.74 |
+| clients have the new ring | 0.62 | 1.2 | 46 |
+| nodes report it, through gossip that the workload delays | 2.9 | 4.1 | 4.7 |
+
+**Up to the 90%.** Of the servers' 106 cores, the port took 26, the nodes' threads 23, bookies 21, compilers 10, readers' requests 6 and peers 6. Tunnels and the kernel took 115, disks were waited for on 14, and 225 were idle.
+A typical hot append spent 21 of its 40 ms on the network, 10.5 in the log write, 3.3 in a relay and 2.2 in the owner's queue. That is four round trips' worth, where the limit has two, and the relay adds one. It is also 6 to 7 ms more than dd0c27e's, for a reason that we haven't found.
+
+**Why the last were last.** The slowest 1% of hot appends spent two thirds of their wait on the network. Apart from slow load machines, the bad seconds were those of the split itself and the next six, in which one piece's machine had 55 to 90% of the late appends.
+Five healthy nodes were evicted in the first run's warm-up, all on one machine.
+
+**What is in the way of 100 ms.** With a typical wait of 37 ms, and a round trip that takes three times as long a tenth of the time, an ordinary second's p99 is already 70 to 90 ms. The next gains are a hop less for hot appends, and pieces small enough to need no relay.
+
 ## c7743bb, with both as the default
 
 **The question.** Relief now leaves a starting cluster alone and empties slow machines, quiet writers are read together, and the compilers have other settings. What do the worst second, the servers' cores and the restart come to, beside dd0c27e on the same machines?
+
+The runs followed each other on one set of machines, on 2027-01-10, in the order of the columns, and each kept every promise. The hosts kept back 68 to 74 of the 548 cores. A bare round trip took 4.6 ms, and over 18 ms a tenth of the time.
+The third run had the emptying of slow machines taken out, to see what that is worth. The window is the split and the 30 s after it.
+
+| `kestrel.yaml` | limit | c7743bb | dd0c27e | c7743bb, no emptying |
+| --- | ---: | ---: | ---: | ---: |
+| **worst second's p99 in the window, ms** | the target is 100 | **2,114** | **406** | **1,991** |
+| the same without the load machines that were slow in that second | | 165 | not measured | 187 |
+| worst second's p99 in the whole run, ms | | 2,114 | 1,860 | 4,129 |
+| hot appends before the split: typical and p99, ms | 10 | 25 and 73 | 36 and 354 | 22 and 130 |
+| hot appends after it | 10 | 20 and 126 | 34 and 408 | 21 and 141 |
+| all appends' p99, ms | | 183 | 385 | 219 |
+| the longest wait, s | | 3.4 | 3.2 | 9.4 |
+| the split from its command, s | 0.15 | 1.2 | 1.1 | 2.6 |
+| the servers' cores | 19 | 103 | 115 | 99 |
+| moves | | 1,673 | 10 | 61 |
+| healthy nodes evicted during the traffic | 0 | 0 | 0 | 9 |
+
+**By the headline figure, both new runs were worse than dd0c27e's.** Its hot machine stayed well this time, and its two bad spells fell outside the window. By every figure over many seconds they were better: the hot topics' p99 fell to a third.
+
+Of the first run's cores, the port took 24, the nodes' threads 22, bookies 17, compilers 10, readers' requests 7 and peers 6. Tunnels and the kernel took 96, and 233 were idle. Its split had its intent after 0.33 s and its cutover after 0.40.
+Half of the clients had the new ring after 0.56 s, 90% after 0.65 and the last after 3.6.
+
+**Why the last were last.**
+
+- **Every second over 200 ms came from one or two load machines that their hosts starved.** Each sends 2.7% of the appends, so one decides the p99. Their appends to all owners took 0.5 to 1.4 s on the wire.
+  The client made that up to 3.5 s for the hot topics, by giving its relays up after 600 ms, reconnecting and narrowing its window.
+- Without them, four or five seconds of 32 were over 100 ms. Most followed the split, whose destination was on a machine that then turned slow. All three followers, from which destinations come, were on one or two machines.
+- Emptying slow machines spared the evictions and the longest waits, but made five to nine ring versions a second for the whole run. It needs a budget.
+
+**`kestrel-four-failures.yaml`** ran last, without emptying. It missed `recovery_s`, since the p99 never stayed low for five seconds, and `topics_copied_twice`, with 17,408.
+
+| seconds until | half | 90% | the last |
+| --- | ---: | ---: | ---: |
+| the frozen machine's nodes are evicted | 0.49 | 0.49 | 0.49 |
+| their heirs are committed | 0.87 | 0.93 | 0.93 |
+| their partitions are adopted | 1.3 | 1.8 | 2.2 |
+| a restarted process has started | 5.3 | 7.8 | 24 |
+| it has joined | 10.9 | 12.6 | 26 |
+| it has replayed its log | 13.4 | 18.6 | 37 |
+| it serves | 17.8 | 22.5 | 38 |
+
+The freeze's worst second had a p99 of 4.0 s. The hot partition's follower served after 1.45 s, and then had the whole backlog to itself, because the partition was in a paced split.
+After the restart the longest wait was 45 s, and the p99 was back at about 100 ms after 44 s, where dd0c27e had needed 75 on other machines. Five healthy nodes were evicted in the run.
 
 ## f905b61, with the new hand-over and the first shedding switched on
 
@@ -16,7 +97,7 @@ A bare round trip took 6.6 ms, and over 29 ms a tenth of the time. Tunnels and t
 
 | `kestrel.yaml` | limit | measured |
 | --- | ---: | ---: |
-| **worst second's p99 from the split's command on, ms** | the target is 100 | **416** |
+| **worst second's p99 in the window, ms** | the target is 100 | **416** |
 | the same before it, ms | | 967 |
 | a hot append: typical and slowest 1%, ms | 14 | 22 and 319 |
 | another append: typical and slowest 1%, ms | 14 | 24 and 489 |
@@ -25,7 +106,7 @@ A bare round trip took 6.6 ms, and over 29 ms a tenth of the time. Tunnels and t
 
 Cleave had divided the hot range by itself in the warm-up, so the operator's split was of a quarter. Of the servers' cores, the port took 41, the nodes' threads 25, bookies 18, readers' requests 14 and compilers 8. Another 194 were idle.
 
-**Why the last were last.** From the command on, 2.5% of the hot appends waited over 100 ms, and 61 of the 75 seconds missed the target.
+**Why the last were last.** From the command to the end of the traffic, 2.5% of the hot appends waited over 100 ms, and 61 of the 75 seconds missed the target.
 
 - **Three load machines sent 76% of those appends.** Their own hosts starved them, so that their appends to every owner were late. We count a load machine as slow in a second if over 5% of its ordinary appends to the quicker half of the servers took over 100 ms.
   That was so in 5.8% of the machine-seconds. One of 37 is 2.7% of the appends, which is enough to decide a p99.

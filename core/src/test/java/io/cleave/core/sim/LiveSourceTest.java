@@ -56,6 +56,41 @@ class LiveSourceTest {
     }
 
     @Test
+    void aFirstPullWhoseAnswerIsSlowIsNotAnsweredTwice() {
+        Scenario.idle(s -> {
+            s.cluster.fakeLogs().hidesLiveEnds = true;
+            List<Long> answered = new ArrayList<>();
+            s.wire.drop(packet -> packet.message() instanceof Handover.Chunk chunk && answered.add(chunk.id()));
+            s.startPulledSplit(0, false);
+            s.world.runFor(900 * MS);
+
+            assertThat(answered).hasSize(1);
+            s.loseNothing();
+            s.awaitPhase(Phase.DONE);
+            s.cluster.fakeLogs().hidesLiveEnds = false;
+        });
+    }
+
+    @Test
+    void anIdleSourcesLogReachesTheStampOfItsSealedPass() {
+        Scenario.idle(s -> {
+            s.startPulledSplit(0, true);
+            s.runTo(ProtocolStep.CAUGHT_UP);
+            List<Long> stamps = new ArrayList<>();
+            s.wire.tap(packet -> {
+                if (packet.message() instanceof Handover.Chunk chunk) {
+                    stamps.add(chunk.stamp());
+                }
+            });
+            s.cluster.leader().request(new OperatorRequest.Hold(s.split().id(), false, "operator"), answer -> {});
+            s.runTo(ProtocolStep.LAST_CHUNK_SENT);
+
+            assertThat(s.cluster.fakeLogs().replay(s.split().source()).lastStamp())
+                    .isGreaterThanOrEqualTo(stamps.get(stamps.size() - 1));
+        });
+    }
+
+    @Test
     void aSourceThatSendsNoTopicsIsSplitFromItsLog() {
         Scenario.busy(s -> {
             s.cluster.audit.expectCalmFrom(0);

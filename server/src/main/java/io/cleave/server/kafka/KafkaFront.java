@@ -16,6 +16,8 @@ import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Table;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.transaction.TransactionBroker;
 import io.cleave.server.config.Setting;
@@ -142,6 +144,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     private final Passing passing;
     private final Farewell farewell;
     private final KafkaPort port;
+    private final int mostConnectionsForReaders;
 
     public KafkaFront(
             ProcessContext context,
@@ -225,8 +228,9 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         farewell = new Farewell(System::nanoTime);
         context.peers().on(Passed.class, passing::receive);
         context.tables().onChange(passing::tableChanged);
+        mostConnectionsForReaders = limits.connections();
         port = new KafkaPort(
-                limits,
+                limits.withRoomForWriters(),
                 budgets,
                 authenticator.map(each -> new Logins(each, identities.orElseThrow())),
                 context.audit(),
@@ -300,6 +304,11 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     }
 
     @Override
+    public void appended(Topic topic, long offset, Append stored) {
+        watches.appended(topic, offset, stored);
+    }
+
+    @Override
     public void durable(Map<PartitionRef, TopicStateResult> topics) {
         watches.durable(topics);
     }
@@ -311,6 +320,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
 
     @Override
     public void deposed() {
+
         senders.evicted(tables.get().ringVersion());
     }
 
@@ -343,6 +353,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         private final TopicTurns turns = new TopicTurns();
         private final OwnerlessTopics ownerless = new OwnerlessTopics();
         private final StockLane appends = new StockLane(passing, farewell);
+        private boolean hasFetched;
         private boolean justFetched;
         private Optional<Runnable> forgetProducer = Optional.empty();
 
@@ -359,6 +370,11 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                 request.hangUp(LateRequestGuard.REASON);
                 return;
             }
+            if (request.api() == Api.FETCH && !hasFetched && !port.hasAtMostInUse(mostConnectionsForReaders)) {
+                request.hangUp("the last connections are kept for clients that don't fetch");
+                return;
+            }
+            hasFetched |= request.api() == Api.FETCH;
             sender.admit(request, task -> request.on(thread, task));
             if (justFetched && request.api() != Api.FETCH) {
                 hurry();
