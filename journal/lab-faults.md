@@ -111,7 +111,7 @@ The first hand-ins that leave slow copies, bound a log's window, serve before re
 The runs had two slow copies, full links, heirs killed in a row, old and empty disks, stock producers and full restarts. All ten kept every promise. Five of them served before rewriting, and two had packed topics.
 In three a fault missed its cutover. The host was too crowded for their waits to mean anything.
 
-On an idle machine, 100 ms on every sync made an owner of 18 MB/s fall behind, to waits of 8.3 s within 10 s. On `dd0c27e` it was 8.1 s. The cause hasn't been looked for.
+On an idle machine, 100 ms on every sync made an owner of 18 MB/s fall behind, to waits of 8.3 s within 10 s. On `dd0c27e` it was 8.1 s. [Two causes are known](slow-syncs.md).
 
 ## 400 nodes on one machine
 

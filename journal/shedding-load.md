@@ -100,3 +100,32 @@ Each is one run on a machine of 32 cores with the new hand-over, so none shows a
 
 In that `unasked`, a move of a light partition kept its destination from being judged just as the heat arrived there. The nine nodes then used 8.2 of their 9 cores, and further moves only added work.
 In `noisy-hosts`, pieces of 1,100 to 2,300 appends a second were moved and divided again and again. So an owner that doesn't stand out now needs 2 s of proof, a small change doesn't excuse a node, small pieces are never divided for slowness, and a busy cluster is left alone.
+
+Later runs, each again one, in the order of the changes. The host was calm for the last three rows.
+
+| worst second's p99, ms | `unasked` | `noisy-hosts` | `extra/starved-owner` |
+| --- | ---: | ---: | ---: |
+| `relief.above=0` | 34,603 (1,474) | | 56 (30), and about 55 in each of 17 seconds |
+| with those rules | 5,865 (283), 13,369 (5) | **272** (9) | 106 (149), in the host's own spell |
+| machines ranked, and a climb that survives a low report | 5,046 (3) | **385** (6) | |
+| the CPU measured against the real cores, and a starved owner's load divided | 8,913 (6), 1,647 (14) | 162 (6), 137 (20) | 50 (2), with 3 seconds over 15 ms |
+
+**The measure was wrong for most of these.** The lab tells a node that it has eight cores and then confines it to one, so nodes reported only their busiest thread. That is why the splits came 2 s late and two ways wide.
+Once it was mended, the first split came 0.6 s into the climb and eight ways wide, in both runs.
+
+**`unasked` misses its 50 ms by far, and an earlier split won't meet it.** With the heat spread over eight of the nine nodes, the p99 was still 125 to 400 ms in the better seconds, and the servers used up to 8.6 of their 9 cores.
+A node there spends about 20 µs on an append, and in the runs that were broken down the compilers took a fifth of the servers' CPU. The second burst then begins while the first one's backlog is there, and no node has room.
+Since these runs a partition whose own load has doubled is spread eight ways even then, which hasn't been timed.
+
+**`noisy-hosts` was best with the first attempt,** which had cut the hot range into small pieces during the warm-up. A whole range of 30,000 appends a second falls behind on a cold node with one core, and again at each spell.
+So a load that a starved node can't carry is divided after all. That hasn't run at full size, where the rules before it gave 158 ms against 340 on dd0c27e, in one run each on the same machines.
+
+`slow-owner` ran once, on a machine with a load of over 100. The hot piece left the machine that answered 60 ms late after 0.75 s, and the longest wait was 782 ms, against a limit of 500.
+Its paced split was over before the link was throttled, through a bug that has since been fixed, so that half is unmeasured.
+
+## What comes next
+
+1. Time `slow-owner`, `kestrel-ramp` and three runs of each of the above. Try overload, a slow link and memory on real processes under faults; independent testing has covered only starved owners.
+2. When a slow owner's partition is divided, one piece stays there for a further second. Let such a split move every child.
+3. A held split's parent that is too much for any one node stays behind.
+4. Pieces with over 7,500 requests a second keep their relays, which they may not need.
