@@ -639,3 +639,4 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A topic that couldn't be secured served records beyond its retention](bugs/unsecured-topic-outlasts-retention.md) | fixed |
 | [Deleted records reached clients](bugs/deleted-records-reach-clients.md) | fixed |
 | [After a move and a failover, a held request could undo a later one](bugs/heir-forgets-earlier-changes.md) | fixed |
+| [A group that kept moving never lost a dead member](bugs/moving-group-keeps-dead-member.md) | fixed |

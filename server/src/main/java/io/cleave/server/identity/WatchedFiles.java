@@ -43,7 +43,7 @@ final class WatchedFiles<T> {
         try {
             contents = read(files);
             current = parser.parse(contents);
-        } catch (IOException | GeneralSecurityException e) {
+        } catch (IOException | GeneralSecurityException | RuntimeException e) {
             throw new ConfigException("can't use " + description + ": " + reasonOf(e));
         }
     }
@@ -61,7 +61,7 @@ final class WatchedFiles<T> {
                 contents = latest;
                 LOG.info("now uses the new {}", description);
             }
-        } catch (IOException | GeneralSecurityException e) {
+        } catch (IOException | GeneralSecurityException | RuntimeException e) {
             if (errors.isDue()) {
                 LOG.error("still uses the earlier {}: {}", description, reasonOf(e));
             }
@@ -77,6 +77,6 @@ final class WatchedFiles<T> {
     }
 
     private static String reasonOf(Exception failure) {
-        return failure instanceof IOException ? failure.toString() : String.valueOf(failure.getMessage());
+        return failure instanceof GeneralSecurityException ? String.valueOf(failure.getMessage()) : failure.toString();
     }
 }
