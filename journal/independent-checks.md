@@ -100,3 +100,11 @@ A fourth round, with two new owners in a row, served again too, but the script r
 
 `moves` passed on f905b61c2 with the switch, under kills of heirs. With `old=` it upgraded four nodes from dd0c27e, and four from f905b61c2, to the build with pulls and relief. It now plays two faults after each node's upgrade.
 Through 92 and 130 ring changes, and more faults at level 8, no acknowledged record was lost or misplaced, idempotent producers were exact, and no group skipped.
+
+## Carriers' standing promises, and connections that change threads
+
+`promises` ran once on fc942001a, with 40 s of faults and 32 ring changes. Twelve members went through 1,546 deletions and 452 lowered limits, each followed at once by a batch through their carrier. Every such record was in the next life, and every oversized one was refused.
+Eighty raw producers had 64,354 small and large appends acknowledged, without waiting for each. Every answer came in its turn, and no record was lost, repeated or reordered within its connection.
+The script can't see whether a connection did change threads, and it had no TLS, quotas, feeds or `acks=0`. It noticed three faults that it planted in its own record.
+
+The four audits of the build passed on that commit with relief on. Relief hasn't been tried independently under overload, a slow link or a lack of memory.
