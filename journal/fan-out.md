@@ -1,5 +1,7 @@
 # Many readers of the same topics
 
+**Only the last section's change is in the product.** The rest made an overload worse, and is [a patch](patches/fan-out.patch).
+
 ## The problem
 
 Two hundred live readers followed 1,000 topics on an owner with one core. It made 110,000 to 180,000 deliveries a second, its readers ended 79 to 130 s late, and its writers waited for over 2 s.
@@ -31,7 +33,8 @@ These alternated on an idle 32-core machine, with 12 s of warm-up. Relief was on
 The old code's first split came during the warm-up, and the new code's only in the ramp, so it met the load with half the cores. But the wrong guess was that a delivery's cost was the trouble. A reader comes back as soon as it has its answer.
 With 250 log writes a second, 200 readers ask for 50,000 answers a second, which is over two cores even if each holds one record. So the core is full at any rate, and cheaper answers only make more of them. That led to `LiveTurns`.
 
-It has not been timed yet.
+With the turns, one run on a busy machine still collapsed: the readers' p99 was 58 ms for the records of one second, and 38 s for those of the next, at about 250,000 deliveries a second. The cause isn't known. One suspect is the rule for slow readers below,
+which keeps a reader at 64 KiB if its read took over 0.4 s.
 
 ## Slow readers
 

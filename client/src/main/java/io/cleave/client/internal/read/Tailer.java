@@ -7,7 +7,6 @@ import io.cleave.client.internal.transport.Backoff;
 import io.cleave.client.internal.transport.BackoffQueue;
 import io.cleave.client.internal.transport.Destinations;
 import io.cleave.client.internal.transport.Transport;
-import io.cleave.common.CheckTags;
 import io.cleave.core.Clock;
 import io.cleave.core.ring.PartitionRef;
 import java.util.LinkedHashMap;
@@ -166,9 +165,7 @@ public final class Tailer implements Activity {
             long before = follower.offset;
             switch (follower.take(answer, listener, session.node, sentAtNanos)) {
                 case MORE, CROWDED_OUT -> {
-                    long nodesOffset =
-                            CheckTags.nextOffsetIn(answer.unknownTaggedFields()).orElse(before);
-                    if (follower.offset != nodesOffset) {
+                    if (follower.offset > before) {
                         session.advanced(follower);
                     }
                 }

@@ -112,9 +112,6 @@ final class LoneNode implements ConnectionHandler, Clock {
     /** How often fetches have asked the node about topics. */
     int looks;
 
-    /** How often fetches have turned to the log. */
-    int logReads;
-
     /** Whether fetches are told that a write has only just become durable. */
     boolean isAlwaysWriting;
 
@@ -165,10 +162,7 @@ final class LoneNode implements ConnectionHandler, Clock {
                 new FetchApi(
                         asItsThreadShowsIt(),
                         new TopicAuthorizer(directory),
-                        Reflection.newProxy(LogReader.class, (proxy, method, arguments) -> {
-                            logReads++;
-                            return method.invoke(logs, arguments);
-                        }),
+                        logs,
                         new LowWatermarks(logs),
                         watches,
                         ringUpdates,
