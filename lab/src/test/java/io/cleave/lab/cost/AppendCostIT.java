@@ -93,8 +93,8 @@ class AppendCostIT {
                 idle.add(new Socket(node.host(), node.port()));
                 Thread.sleep(1);
             }
-            PathThreads before = PathThreads.of(cluster);
             long began = System.nanoTime();
+            PathThreads before = PathThreads.of(cluster);
             Thread.sleep(2000);
             PathThreads after = PathThreads.of(cluster);
 
