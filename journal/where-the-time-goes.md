@@ -6,7 +6,7 @@ This file gets a table for the main job at full size before each round of speed 
 
 **The question.** Machines are now ranked by their measured waits, followers lie on different machines, moves off slow ones have a budget, and a client whose nodes are all late keeps its relay. Does a starved load machine still cost seconds, and are the seconds after the split under 100 ms?
 
-The build was a trial merge of those changes on top of fc94200, which also had the new sizing and the cache for live readers. The runs followed each other on a third set of machines, and each kept every promise.
+The build was a trial merge of those changes on top of fc94200, which also had the new sizing, and a cache for live readers that was [withdrawn](fan-out.md) afterwards. The runs followed each other on a third set of machines, and each kept every promise.
 **This set was calmer,** with 45 and 33 cores withheld, and no load machine was starved as badly as before. So these runs don't show whether the client's change works. A bare round trip took 6 to 7 ms, and over 13 to 18 ms a tenth of the time.
 
 | `kestrel.yaml` | limit | the trial | dd0c27e | the trial again |
