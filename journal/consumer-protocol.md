@@ -74,3 +74,4 @@ It ran both clients on real processes through 14 faults, 3 full restarts and 181
 
 [A patch](patches/orchestrator.patch) has what an orchestrator needs: settings from the environment, ids from a host's ordinal, founding with one command line, and a readiness for rolling restarts.
 It also fences a retry from a transaction that has ended. Its own test passed three times on an earlier build, but it hasn't had the whole build or an independent test.
+In its messages, put `kubernetes.md` back in place of `PAGE`.
