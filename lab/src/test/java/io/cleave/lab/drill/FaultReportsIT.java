@@ -228,8 +228,9 @@ class FaultReportsIT {
                 .node();
         Runnable heal =
                 begin(drill.network.cut(only(cluster.node(plan.source())), only(cluster.node(destination)), true));
-        cluster.admin().setPace(split, 0);
         onCall.awaitStatus("node %d: can't connect to nodes \\[%d]".formatted(destination, plan.source()));
+        // Only now, since a destination that has just heard from its source can catch up from the log.
+        cluster.admin().setPace(split, 0);
         onCall.awaitAlert("CleaveNodesCannotReachEachOther node=" + destination);
         onCall.awaitStatus("split " + split + ": no progress");
         onCall.awaitAlert("CleaveSplitIsStuck");
