@@ -32,10 +32,13 @@ public final class FormatLevel {
     /** The features that {@code formats.md} marks with 8. Commit f905b61 has the levels below it. */
     public static final int EIGHTH = 8;
 
+    /** The features that {@code formats.md} marks with 9. Commit 3585f3f has the levels below it. */
+    public static final int NINTH = 9;
+
     private FormatLevel() {}
 
     /** The highest level that this version can read. */
     public static int newest() {
-        return EIGHTH;
+        return NINTH;
     }
 }
