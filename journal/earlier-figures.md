@@ -44,9 +44,9 @@ Half of a hot server's topics move to another, at 10,000 appends a second on one
 | **Cleave**, split | Cleave's | 50,000 | **15 ms** | **32 ms** | 0.35 s | 8.9 ms | 1.9 |
 
 Kafka's preferred-leader election copies nothing, so it is the closest rival. While nothing moves, Pulsar is the fastest. Cleave's rows are from a build before polling,
-and weren't timed again after [the hot split](../docs/performance.md#the-hot-split) became slower.
+and weren't timed again after [the hot split](figures-of-many-commits.md#the-hot-split) became slower.
 
-How long do writers wait when a process fails? These are three unchanged runs of each workload on one machine, against [the stated bounds](../docs/concepts/guarantees.md#how-long-writers-wait).
+How long do writers wait when a process fails? These are three unchanged runs of each workload on one machine, against [the stated bounds](../docs/concepts/waits.md#how-long-writers-wait).
 Quick-failover had the machine to itself, and the others ran side by side on 16 cores each. `workloads/extra/failover-bounds` repeats them.
 
 | workload | fault | bound, ms | worst latency in each run, ms |

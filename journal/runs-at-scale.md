@@ -1,6 +1,6 @@
 # Timed runs on many machines
 
-This is the record of the runs at full size, with their commits. [The performance page](../docs/performance.md#a-split-among-400-nodes) has only the newest figures. The two newest runs
+This is the record of the runs at full size, with their commits. [The performance page](figures-of-many-commits.md#a-split-among-400-nodes) has only the newest figures. The two newest runs
 of `kestrel.yaml` come first. The one before them is recorded [with the changes that it tested](cold-destination.md#at-full-size).
 
 Kestrel's full size on real machines: 400 nodes, 4,096 partitions, 2 million topics, 300,000 appends a second from 1,000

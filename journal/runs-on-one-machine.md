@@ -265,7 +265,7 @@ Each was built both ways and timed: [copying ahead or sealing first](hand-over.m
 
 ## Failovers
 
-`workloads/extra/failover-bounds` runs the workloads behind [the bounds on writers' waits](../docs/concepts/guarantees.md#how-long-writers-wait).
+`workloads/extra/failover-bounds` runs the workloads behind [the bounds on writers' waits](../docs/concepts/waits.md#how-long-writers-wait).
 
 These are three unchanged runs of each workload at `c6b14f3`, on an otherwise idle AMD machine. Quick-failover had the machine to itself. The other three ran side by
 side on 16 cores each and shared the disk, with two-machines ending before the stock clients' traffic was timed. Every run kept every promise.

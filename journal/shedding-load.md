@@ -1,6 +1,6 @@
 # Relieving slow and full owners
 
-[The manual](../docs/concepts/relief.md) has the rules. This page has why they are so.
+[The manual](../docs/internals/relief.md) has the rules. This page has why they are so.
 
 ## The problem
 

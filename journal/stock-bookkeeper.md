@@ -73,7 +73,7 @@ So each entry carries its writer's own count of durable entries (`EntryFrame`). 
 
 **Replacing a bookie.** `delayEnsembleChange` would let appends go on without the metadata store, but silently on two copies, and with
 [an unbounded buffer](engine.md#its-bookies-but-not-its-ledger-client). We keep BookKeeper's default. The price is a fourth bookie, and
-the second exception in [the guarantees](../docs/concepts/guarantees.md#the-two-log-engines).
+the second exception in [the guarantees](../docs/operating/bookkeeper.md#limits).
 
 **Deleting.** Deleting a ledger as it leaves its chain would leak it if the process died in between. One node therefore lists BookKeeper's
 ledgers, and deletes those that carry this cluster's label and that the chains say have gone. Each ledger's password names the cluster, so

@@ -112,7 +112,7 @@ A committed reader checked every record, live and again afterwards, and each wri
 
 ## Turning them on
 
-They stayed behind a switch for three conditions, and their tests with real processes were skipped for over 400 commits meanwhile. Those tests passed at once when they were run again. In the end correctness decided, and [the missed limits](../docs/performance.md#transactions) were published.
+They stayed behind a switch for three conditions, and their tests with real processes were skipped for over 400 commits meanwhile. Those tests passed at once when they were run again. In the end correctness decided, and [the missed limits](figures-of-many-commits.md#transactions) were published.
 
 **librdkafka's failures.** `lab/episodes.sh transactions 1 108 rings,hold,split-restart,two-zones,hold` had failed three of its transactions, and had found no wrong data. The guess was that they were the client's own, and harmless.
 Scripting them showed that two were the harmless form of [a bug that tears transactions](bugs/aborted-numbers-tear-the-next-transaction.md), on Kafka too. [The third remains](bugs/rdkafka-transactions-fail-under-faults.md).

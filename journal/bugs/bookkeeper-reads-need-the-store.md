@@ -20,4 +20,4 @@ metadata that was saved elsewhere.
 
 **What was run.** The first test with and without the fix, the second, and the tester's script with and without its control.
 
-**How it was settled.** It is now [a stated limit](../../docs/concepts/guarantees.md#the-two-log-engines). It belongs to that engine. The test now asserts that the older ledger isn't read while the store is away, and is once it is back.
+**How it was settled.** It is now [a stated limit](../../docs/operating/bookkeeper.md#limits). It belongs to that engine. The test now asserts that the older ledger isn't read while the store is away, and is once it is back.

@@ -42,4 +42,4 @@ the last entries remains, and no process of Cleave's could have prevented it.
 **What was run.** Both holes were played with stock ZooKeeper, bookies and auto-recovery as separate processes. Before the note, the first lost 202 of 883 acknowledged
 records, and the second lost the one record that the replaced owner acknowledged. With it neither lost any, and the replaced owner acknowledged nothing.
 
-**How it was settled.** It is now [a stated limit](../../docs/concepts/guarantees.md#the-two-log-engines). The writer's own disk is none of the bookies, so its note outlives the stop, and the node reports the early end ([the witnesses](../witnesses-of-a-loss.md)). The test now asserts that end and the report. The documents say to turn auto-recovery off while Cleave is stopped.
+**How it was settled.** It is now [a stated limit](../../docs/operating/bookkeeper.md#limits). The writer's own disk is none of the bookies, so its note outlives the stop, and the node reports the early end ([the witnesses](../witnesses-of-a-loss.md)). The test now asserts that end and the report. The documents say to turn auto-recovery off while Cleave is stopped.

@@ -12,4 +12,4 @@ Two losses of a silent, hot machine took 2.7 and 5.2 s at 400 nodes. That can't 
 
 **Test.** `MachineHealthTest.aHealthyNodeThatIsHeldUp…`.
 
-**How it was settled.** It is the price of failing over in a second, and loses nothing. So it is [documented as behaviour](../../docs/concepts/failover.md#detecting-a-failure), and the test asserts it.
+**How it was settled.** It is the price of failing over in a second, and loses nothing. So it is [documented as behaviour](../../docs/internals/failover.md#detecting-a-failure), and the test asserts it.

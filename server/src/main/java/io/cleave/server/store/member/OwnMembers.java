@@ -29,7 +29,7 @@ public final class OwnMembers {
             super(("the store's server at %s isn't one of Cleave's own members. A stock"
                             + " ZooKeeper can lose acknowledged records, so it isn't used, and nothing in it was changed. Run the"
                             + " store as processes with roles=store. An existing cluster keeps all its data if you move its"
-                            + " table there: see 'Moving off a stock ZooKeeper' in docs/operating/backup.md")
+                            + " table there: see 'Moving off a stock ZooKeeper' in docs/operating/upgrading.md")
                     .formatted(server));
         }
     }
