@@ -10,4 +10,8 @@ Status: fixed.
 
 **Fix.** Start sends the preview's cuts, nodes and neighbour. For that, `to` may name the child that stays. The policy's dialog takes its basis before it reads the policy. Second clicks are dropped. `/v1/holders` lists a topic's places, and nodes report their groups apart from their topics.
 
+**Three more, found in dd0c27e.** A paced split showed 100% and then waited for 16 s, since its plan counted topics, while its pace also counted groups and tombstones. Both now use `ItemMap.topicCount`.
+A merge went to its neighbour's heir, whatever the preview had shown. It may now name the node, and is refused if the neighbour isn't there. A group without commits had a lag of 0, and now has an unknown one, as in `cleave group describe`.
+`SlowCopyTest`, `RequestsTest` and `GroupLagMonitorTest` have those cases.
+
 **Tests.** `ConsoleSlipsIT` has a case for each, in the browser.

@@ -387,6 +387,12 @@ public final class ItemMap {
         return sumOver(range, ItemPage::tombstones);
     }
 
+    /** What a split's plan, pace and progress count: no tombstones, groups or transactional ids. */
+    public long topicCount(HashRange range) {
+        long live = sumOver(range, (page, from, to) -> to - from - page.tombstones(from, to) - page.groups(from, to));
+        return live - items(ItemKind.TRANSACTOR, range).size();
+    }
+
     public long groupCount(HashRange range) {
         return sumOver(range, ItemPage::groups);
     }

@@ -160,6 +160,18 @@ class RequestsTest {
     }
 
     @Test
+    void aMergeThatNamesANodeIsRefusedOnceItsNeighbourHasAnHeir() {
+        Split.Terms terms = new Split.Terms(0, false, 1, "ada", "");
+        stage.nodes.get(1).silent = true;
+        stage.run(2000);
+        int heir = stage.partition(1).owner().node();
+
+        assertThat(stage.refused(new OperatorRequest.Move(0, List.of(1), terms, false), Reason.CONFLICT))
+                .contains("is now on node " + heir);
+        stage.await(stage.granted(new OperatorRequest.Move(0, List.of(heir), terms, false)), Phase.DONE);
+    }
+
+    @Test
     void aMergeFollowsItsNeighbourToAnHeir() {
         stage.copied = 0.5;
         Split merge = stage.granted(merge(0, 1));

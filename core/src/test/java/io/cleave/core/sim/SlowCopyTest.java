@@ -66,6 +66,27 @@ class SlowCopyTest {
     }
 
     @Test
+    void aPacedSplitThatShowsAllAsCopiedWaitsForNothingButTopics() {
+        Scenario.idle(s -> {
+            HashRange range = s.table().partitions().get(0).range();
+            NodeHost owner = s.cluster.hostOf(s.table().partitions().get(0).owner());
+            List<String> gone = Stream.iterate(0, i -> i + 1)
+                    .map(i -> "gone/" + i)
+                    .filter(topic -> range.contains(TopicNames.hash(topic)))
+                    .limit(60)
+                    .toList();
+            s.manageAll(owner, TopicAction.CREATE, gone);
+            gone.forEach(topic -> s.delete(owner, topic));
+            s.start(new OperatorRequest.Move(0, List.of(), new Split.Terms(4, false, -1, "operator", ""), false));
+            s.await("all is shown as copied", () -> s.split().progress() == 1);
+
+            s.world.runFor(SECOND);
+
+            assertThat(s.split().phase()).isNotEqualTo(Phase.INTENT);
+        });
+    }
+
+    @Test
     void aPacedCopyThatGetsNoAnswersIsStillAborted() {
         Scenario.idle(s -> {
             Split.Terms oneTopicASecond = new Split.Terms(1, false, -1, "operator", "");

@@ -102,6 +102,21 @@ class ConsoleSlipsIT {
     }
 
     @Test
+    void aMergeNamesTheNodeOfItsPreview() {
+        int node = partition(0).owner();
+        plan(partition(1));
+        browser.choose("#planner [name=kind]", "merge into previous");
+        browser.awaitCount("#plan tbody tr", 1);
+        browser.run("const real = fetch; window.fetch = (url, how) => { if (how.body?.includes('console-')) {"
+                + " window.order = how.body; throw new Error(); } return real(url, how); }");
+
+        browser.click("#planner [name=start]");
+
+        browser.awaitText("#plan", "doesn't answer");
+        assertThat(browser.run("return window.order")).contains("\"to\":[" + node + "]");
+    }
+
+    @Test
     void aSplitGetsTheCutAndTheNodesOfItsPreview() {
         plan(partition(1));
         String preview = browser.run("return document.querySelector('#plan').textContent");

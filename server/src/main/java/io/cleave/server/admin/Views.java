@@ -217,7 +217,7 @@ final class Views {
                         child.moves(),
                         (child.moves() ? child.destination() : split.source()).node(),
                         child.topics(),
-                        // Tombstones are copied too, and so are topics that came after the plan.
+                        // Topics that came after the plan are copied too.
                         Math.min(child.copied(), child.topics()),
                         child.load(),
                         LoadView.of(

@@ -196,7 +196,7 @@ final class GroupLagMonitor {
         }
     }
 
-    /** Empty if an end is unknown, since a partial sum would look like a group that is catching up. */
+    /** Empty without a commit, or if an end is unknown, since a partial sum would look like a group that is catching up. */
     private static OptionalLong lagOf(Map<PartitionRef, Long> committed, Map<PartitionRef, Long> ends) {
         long lag = 0;
         for (Map.Entry<PartitionRef, Long> offset : committed.entrySet()) {
@@ -206,7 +206,7 @@ final class GroupLagMonitor {
             }
             lag += Math.max(0, end - offset.getValue());
         }
-        return OptionalLong.of(lag);
+        return committed.isEmpty() ? OptionalLong.empty() : OptionalLong.of(lag);
     }
 
     private static <T> CompletableFuture<T> ask(Consumer<Consumer<T>> question) {

@@ -478,7 +478,7 @@ components:
         id: {type: string}
         state: {type: string, enum: [EMPTY, PREPARING_REBALANCE, COMPLETING_REBALANCE, STABLE]}
         members: {type: integer}
-        lag: {type: integer, description: "the records beyond its committed offsets, or -1 if some topic's end couldn't be read"}
+        lag: {type: integer, description: "the records beyond its committed offsets, or -1 if it has none or some topic's end couldn't be read"}
     NodeView:
       type: object
       properties:
@@ -757,7 +757,7 @@ components:
         at: {type: array, items: {type: string}, description: "hashes that each start a child, in place of `ways` and `by`"}
         isolate: {type: string, description: "a topic, or one of its partitions as in 'orders partition 3', to give a routing partition of its own, in place of `ways` and `by`"}
         with: {type: integer, description: "for a merge, the neighbour"}
-        to: {type: array, items: {type: integer}, description: "destination nodes for the moving children, in hash order. With `at`, it may also name the owner, for the child that is to stay"}
+        to: {type: array, items: {type: integer}, description: "destination nodes for the moving children, in hash order. With `at`, it may also name the owner, for the child that is to stay. A merge is refused unless this is empty or its neighbour's owner"}
         topics_per_second: {type: integer, description: "the pace of the copy; 0 is unlimited"}
         hold: {type: boolean, description: "whether to wait before cutover until released"}
         key: {type: string, description: "makes a repeated request start nothing new"}

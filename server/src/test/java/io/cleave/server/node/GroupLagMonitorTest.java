@@ -6,6 +6,7 @@ import io.cleave.core.group.ClientsChange;
 import io.cleave.core.group.CommittedOffset;
 import io.cleave.core.group.GroupBroker;
 import io.cleave.core.group.GroupError;
+import io.cleave.core.group.GroupLag;
 import io.cleave.core.group.GroupList;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.group.GroupResponse;
@@ -53,6 +54,15 @@ class GroupLagMonitorTest {
         });
 
         assertThat(values).containsEntry(Metric.COMMITS_BEYOND_END, 1.0).containsEntry(Metric.GROUP_LAG_RECORDS, 1.0);
+    }
+
+    @Test
+    void aGroupWithoutCommitsHasAnUnknownLag() {
+        GroupLagMonitor monitor = new GroupLagMonitor(oneGroupWith(Map.of()), asked -> Map.of(), Runnable::run);
+
+        assertThat(monitor.answer(new Directory.ListLags(1, 10)).orElseThrow().furthestBehind())
+                .extracting(GroupLag::lag)
+                .containsExactly(GroupLag.UNKNOWN);
     }
 
     private static GroupBroker oneGroupWith(Map<OffsetKey, CommittedOffset> offsets) {

@@ -414,8 +414,13 @@ public final class PendingRequests {
                     "partitions %d and %d aren't neighbours; 'cleave partition list' shows them in order"
                             .formatted(parent.id(), other.id()));
         }
-        if (request instanceof OperatorRequest.Divide || !request.destinations().isEmpty()) {
-            throw RefusedException.invalid("a merge takes no cut and no destination: it goes to its neighbour's owner");
+        if (request instanceof OperatorRequest.Divide) {
+            throw RefusedException.invalid("a merge takes no cut");
+        }
+        int node = other.owner().node();
+        if (!request.destinations().isEmpty() && !request.destinations().equals(List.of(node))) {
+            throw RefusedException.conflict("a merge goes to its neighbour's owner, and partition %d is now on node %d"
+                    .formatted(other.id(), node));
         }
         return other;
     }

@@ -203,7 +203,7 @@ final class SourcePull implements Supply {
 
     @Override
     public long topics() {
-        return items.count(link.range);
+        return items.topicCount(link.range);
     }
 
     /** The source answers only with what is durable, so its log reaches each item's stamp, and the one before each chunk's. */

@@ -25,7 +25,7 @@ sealed interface Supply permits SourceLog, SourcePull {
     /** Changes whenever it has got something. */
     long work();
 
-    /** How many of the range's items it has so far. */
+    /** How many of the range's topics it has so far. */
     long topics();
 
     /** Null until it has the items as the source sealed them. They may be taken only once. */

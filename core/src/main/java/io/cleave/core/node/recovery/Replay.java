@@ -482,6 +482,6 @@ public final class Replay {
     }
 
     public long topicCount(HashRange range) {
-        return topics.count(range);
+        return topics.topicCount(range);
     }
 }

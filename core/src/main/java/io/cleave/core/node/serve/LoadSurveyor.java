@@ -1,6 +1,5 @@
 package io.cleave.core.node.serve;
 
-import io.cleave.core.item.ItemKind;
 import io.cleave.core.item.ItemMap;
 import io.cleave.core.load.Load;
 import io.cleave.core.load.LoadSample;
@@ -106,12 +105,12 @@ public final class LoadSurveyor {
                 busiest.offer(new LoadSample.Share(tally.hash(), load));
             }
             if (busy) {
-                sliceTopics += topicsIn(new HashRange(next, next));
+                sliceTopics += topics.topicCount(new HashRange(next, next));
                 endSlice(next);
                 return next;
             }
         }
-        sliceTopics += topicsIn(new HashRange(next, through));
+        sliceTopics += topics.topicCount(new HashRange(next, through));
         if (sliceTopics >= topicsPerSlice) {
             endSlice(through);
         }
@@ -130,13 +129,6 @@ public final class LoadSurveyor {
             }
             pieceWidth = (through - next) >>> 1;
         }
-    }
-
-    private long topicsIn(HashRange piece) {
-        return topics.count(piece)
-                - topics.tombstones(piece)
-                - topics.groupCount(piece)
-                - topics.items(ItemKind.TRANSACTOR, piece).size();
     }
 
     private void endSlice(long last) {

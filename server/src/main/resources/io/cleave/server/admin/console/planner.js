@@ -84,7 +84,7 @@ function pinned({ by, ...order }, { children }) {
   if (by) {
     return { ...order, ways: undefined, at: children.slice(1).map(child => child.first), to: nodesOf(children) };
   }
-  return 'with' in order ? order : { ...order, to: nodesOf(children.filter(child => child.moves)) };
+  return { ...order, to: nodesOf(children.filter(child => child.moves || 'with' in order)) };
 }
 
 async function neighbour(partition, side) {

@@ -40,7 +40,7 @@ function card(split) {
     h('h3', `${word(split.kind)} ${split.id}`, h('small', `partition ${split.parent}, ${route}`), h(`span.pill.${tone}`, phase)),
     !split.ended_at_ms && bar(split.progress),
     h('footer',
-      h('span', split.ended_at_ms ? outcome(split) : `${sum('copied')} of ${sum('topics')} topics and groups`),
+      h('span', split.ended_at_ms ? outcome(split) : `${sum('copied')} of ${sum('topics')} topics`),
       copying && [
         split.topics_per_second > 0 && button('Full speed', 'hurry', split.id),
         split.held ? button('Release', 'release', split.id) : button('Hold', 'hold', split.id),
