@@ -29,7 +29,7 @@ The new hand-over takes a few milliseconds, so the lab would have begun to lose.
 
 A gate is a file that the coordinator waits at, for 5 s at most. A conversation over a socket was the first design, and proved needless once each split's key was known beforehand.
 With the lab itself frozen for 4 s across a cutover, its next fault still landed in that phase. All 18 of the build's workloads were run once with the new hand-over and shedding on, at a load of about 90, and 17 passed.
-`store-pause` failed, since its split's intent took 3.5 s on that machine and its traffic ended first. It then passed twice at the same load. That isn't mended: the workload has about 3 s to spare.
+`store-pause` failed, since its split's intent took 3.5 s on that machine and its traffic ended first. It then passed twice at the same load. The workload had about 3 s to spare, and [now has 19](reviews-of-changed-checks.md#changes-that-came-with-format-level-8).
 
 ### After the whole store was paused
 

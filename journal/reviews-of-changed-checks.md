@@ -89,3 +89,36 @@ A model that wrote none of these read them, up to 37ed67b88.
 | `FakeLog.lostToRestore` | It follows `EntryReader`, and only in searches. |
 | `ReusedSequenceTest`, `TopicTest` | Stricter. A marked case now demands success, and what is left of its bug is marked in `RenumberedAfterReplayTest`. A least size became an exact count. |
 | `WireIT` | It greets as Java's client, since only that is still told the new leader in a refused fetch. |
+
+## Changes that came with format level 8
+
+A model that wrote none of these read the tests that changed between f905b61 and 3585f3f: those of the hand-over, relief, storage and the audit's harness. It didn't read those of logins, the consumer protocol and the lab's reports.
+
+| check | verdict |
+| --- | --- |
+| `FaultReportsIT` | As strict. It awaits the same four reports. The pace is lifted before it awaits "no progress", so the cut and not the pace must cause that. |
+| `SheddingTest`'s bound on ring versions | **Looser, twice:** from 12 to 100 and 105, and then to 170 and 185, each time to about a fifth above what the new policy did. Emptying slow machines is new, and takes nearly a version a second. The bound of 12 changes of the hot range and the ban on evictions are as they were. The old bound can't come back while machines are emptied, so this now only catches growth. |
+| `ProducerMemoryTest`, `WaitingFamilyTest` | The same assertions, with relief off, as it was before. |
+| The lab's `ci` workloads, `MaintenanceIT`, `GatewayFaultsIT`, `SlowMachinesIT` | The same, with relief off. So the build plays none of those faults on the configuration that ships. The upgrade tests and a sixteenth of the simulation's seeds do have it on, and those seeds get fewer faults than they did. |
+| `TableRules` | As strict without a restore. After one, splits may go back to the last look before the backup, and no further. |
+| `ConsoleIT` | As strict. It waits for a topic to exist before it looks for it. |
+| `HandoverRulesTest`, `PriorArtTest`'s bugs 8, 15 and 16, `ContinuationTest` | Stricter: they play both ways of catching up. |
+| `PriorArtTest`'s full restart, `HeadStartTest`, `SplitLifeTest` | **Narrower, with the design.** They showed that a copy resumes. Now the recorded progress must not fall and the source must not be asked for its topics, but the log is read again. |
+| `FoundBySimulationTest`, `GarbledSplitFuzzTest`, `SlowCopyTest`, `LatencyTest`, `OversizedGroupTest` | As strict. They hide the log, so that the pull which they are about still happens. |
+| `TableAudit` | It lets the policy pass a settled parent on in mid-split without a closed log, as a cutover may. The check for two accepting owners is untouched. |
+| `LogAudit`, `HealthRule`, `DiskOperator` | An uploaded ledger counts as whole, which `UploadRule` checks instead. A pack may expire at any age, but only through a round. Ordinary logs have their old rules. |
+| `PackCostTest` | Slightly narrower: it counts a pack's archive records, uncompressed, where it counted all its bytes. |
+| `CopyPaceTest`, deleted | Its class is gone. An operator's pace is checked by `ContinuationTest`. Nothing replaces the gentle pull from a busy source: a large, busy child is read from the log instead. |
+| `LeaderChangesTest`, deleted | Its class is gone. `PassingSimulationTest` and `ConstantMovesIT` check the order itself, and `NewLeadersTest` the case in which a former owner still refuses. |
+| `ci/consumer-group.yaml`, `ci/transactions.yaml`, `ci/stock-clients.yaml` | No easier. The faults are the same, the traffic is 30 s, and the floors grew with it: 100 commits in 14 s became 215, and 700 transactions in 12 s became 1,670. |
+| `ci/store-pause.yaml` | Its traffic could end before its last fault was due, which fails the run for no bug. This reader lengthened it from 14 to 30 s, with the same faults and expectations. |
+
+**Promises since dd0c27e.** Each sentence that had changed in the users' pages was compared with its successor. These got narrower:
+
+- A producer without idempotence could be reordered by a long freeze or a stalled network, when connected directly. Now a crash or, rarely, a move can do it, and kafka-python has done it through a gateway.
+- Each new coordinator gave a group's members a full session. Now only the first does, so that moves don't keep a dead member.
+- With a zone down, "any node can be restarted" now excepts store members. The old sentence was wrong.
+- Builds before dd0c27e need a full stop to upgrade.
+- Fifteen bugs are new among the known issues.
+
+Some had only been dropped in a shortening, among them that a paused restore changes nothing when it wakes, and that a fork refuses the original's store. They are back.
