@@ -108,7 +108,7 @@ class ConsoleSlipsIT {
         browser.choose("#planner [name=kind]", "merge into previous");
         browser.awaitCount("#plan tbody tr", 1);
         browser.run("const real = fetch; window.fetch = (url, how) => { if (how.body?.includes('console-')) {"
-                + " window.order = how.body; throw new Error(); } return real(url, how); }");
+                + " window.order = how.body; return Promise.reject(); } return real(url, how); }");
 
         browser.click("#planner [name=start]");
 
