@@ -108,3 +108,21 @@ Eighty raw producers had 64,354 small and large appends acknowledged, without wa
 The script can't see whether a connection did change threads, and it had no TLS, quotas, feeds or `acks=0`. It noticed three faults that it planted in its own record.
 
 The four audits of the build passed on that commit with relief on. Relief hasn't been tried independently under overload, a slow link or a lack of memory.
+
+## Upgrades and earlier findings, on 3585f3f
+
+The machine was shared, at loads of 70 to 300.
+
+| `lab/upgrade.sh` from | to | seed | result |
+| --- | --- | ---: | --- |
+| dd0c27e | 3585f3f | 1 | It passed, through 298 completed changes of the ring. All 1,393,160 acknowledged records were read back. |
+| f905b61 | 3585f3f | 2 | It passed, through 195. All 716,709 were read back. |
+
+Each of the ten scripts that were written against dd0c27e was played once.
+
+| scripts | result |
+| --- | --- |
+| `kafkajs-without-a-home`, `failed-handshake-ends-store`, `java-producer-strands-sends` | Clean. The first couldn't be played at first, because that checkout lacked kafkajs. |
+| `short-lived-producers`, `deleted-topics-fill-group`, `short-list-scans-everything`, `quiet-topic-reads-whole-log` | Clean. |
+| `slow-readers-hold-memory`, `gateways-pass-connections-on` | They show, and are known issues. |
+| `partitions-share-a-node` | It shows: of six partitions on three nodes, the busiest led 79%. That wasn't among the known issues. |

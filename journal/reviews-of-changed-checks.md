@@ -111,7 +111,7 @@ A model that wrote none of these read the tests that changed between f905b61 and
 | `CopyPaceTest`, deleted | Its class is gone. An operator's pace is checked by `ContinuationTest`. Nothing replaces the gentle pull from a busy source: a large, busy child is read from the log instead. |
 | `LeaderChangesTest`, deleted | Its class is gone. `PassingSimulationTest` and `ConstantMovesIT` check the order itself, and `NewLeadersTest` the case in which a former owner still refuses. |
 | `ci/consumer-group.yaml`, `ci/transactions.yaml`, `ci/stock-clients.yaml` | No easier. The faults are the same, the traffic is 30 s, and the floors grew with it: 100 commits in 14 s became 215, and 700 transactions in 12 s became 1,670. |
-| `ci/store-pause.yaml` | Its traffic could end before its last fault was due, which fails the run for no bug. This reader lengthened it from 14 to 30 s, with the same faults and expectations. |
+| `ci/store-pause.yaml` | Its traffic could end before its last fault was due, which fails the run for no bug. This reader lengthened it from 14 to 30 s, with the same faults and expectations, and another found it as strict. |
 
 **Promises since dd0c27e.** Each sentence that had changed in the users' pages was compared with its successor. These got narrower:
 
