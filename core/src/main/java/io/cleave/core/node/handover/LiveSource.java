@@ -17,13 +17,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gets a range that a live node still serves, in whichever way is the quicker. It begins with the {@link SourceLog} if it follows that
- * already, or if the range is so large and busy that its source has no time to send it. Otherwise it begins with a {@link SourcePull}.
- * If either stalls, the other runs beside it, so a source that has no time for pulls holds nothing up. An operator's pace is meant to
+ * already. Otherwise it begins with a {@link SourcePull}, since the log is many times as large as the range.
+ * If either is slow, the other runs beside it, so a source that has no time for pulls holds nothing up. An operator's pace is meant to
  * spare the source, so it rules pulls out. The coordinator's own moves pull at their pace.
  */
 final class LiveSource {
     private static final long STALLED_AFTER_NANOS = Duration.ofMillis(250).toNanos();
     private static final long SLOW_AFTER_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /** A pull that keeps this pace would outrun any replay from nothing. */
+    private static final long NANOS_PER_PULLED_TOPIC = Duration.ofSeconds(1).toNanos() / 50_000;
 
     /** A range is large and busy if it has so many chunks of topics, and so many chunks' worth of appends a second. */
     private static final int LARGE_CHUNKS = 4;
@@ -133,7 +136,7 @@ final class LiveSource {
     }
 
     private void beginLikelierWay() {
-        if (canUseLog() && (!mayPull || shared.replayCache().follows(link.source, link.range) || isLargeAndBusy())) {
+        if (canUseLog() && (!mayPull || shared.replayCache().follows(link.source, link.range))) {
             beginLog();
         } else {
             beginPull();
@@ -144,8 +147,13 @@ final class LiveSource {
         if (!wasWaiting || !canUseLog() || (log != null && (pull != null || !mayPull))) {
             return Long.MAX_VALUE;
         }
+        if (log == null) {
+            long patience = isLargeAndBusy() ? STALLED_AFTER_NANOS : SLOW_AFTER_NANOS;
+            return Math.min(
+                    movedAtNanos + STALLED_AFTER_NANOS, caughtUpAtNanos + patience + topics() * NANOS_PER_PULLED_TOPIC);
+        }
         // Whatever slows a log usually slows its writer too, whom pulls of a large range would only slow further.
-        return log != null && isLarge(plannedTopics)
+        return isLarge(plannedTopics)
                 ? movedAtNanos + SLOW_AFTER_NANOS
                 : Math.min(movedAtNanos + STALLED_AFTER_NANOS, caughtUpAtNanos + SLOW_AFTER_NANOS);
     }

@@ -7,6 +7,12 @@ final class Pursuit {
     /** A read that is quicker than this leaves too little for another to gain anything. */
     private static final long QUICK_NANOS = Duration.ofMillis(25).toNanos();
 
+    /** The read after the seal takes about as long as those before it, and writers wait for that one. */
+    private static final long BEARABLE_NANOS = Duration.ofMillis(100).toNanos();
+
+    /** Reads that stay longer than that for so long will get no shorter, as over a slow link. */
+    private static final long PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
+
     /** A replay that has read nothing for this long isn't caught up, so no cutover is made to a node that can't read. */
     private static final long OUT_OF_TOUCH_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -14,6 +20,7 @@ final class Pursuit {
     private long endedAtNanos = Long.MIN_VALUE / 2;
     private long succeededAtNanos = Long.MIN_VALUE / 2;
     private long lastTookNanos = Long.MAX_VALUE;
+    private long bearableAtNanos;
     private boolean isClose;
     private boolean hasFailed;
 
@@ -27,7 +34,10 @@ final class Pursuit {
         if (succeeded) {
             long took = nowNanos - beganAtNanos;
             // Reads that have all but stopped shrinking aren't worth waiting for: the writer is keeping up.
-            isClose = took < QUICK_NANOS || took >= lastTookNanos - lastTookNanos / 8;
+            boolean isLevel = isClose || took >= lastTookNanos - lastTookNanos / 8;
+            bearableAtNanos = took < BEARABLE_NANOS || lastTookNanos == Long.MAX_VALUE ? nowNanos : bearableAtNanos;
+            isClose = took < QUICK_NANOS
+                    || (isLevel && (took < BEARABLE_NANOS || nowNanos - bearableAtNanos > PATIENCE_NANOS));
             lastTookNanos = took;
             succeededAtNanos = nowNanos;
         }
