@@ -2,7 +2,10 @@ package io.cleave.core.coordinator;
 
 import io.cleave.core.coordinator.state.Decision;
 import io.cleave.core.coordinator.state.TableIndex;
+import io.cleave.core.gossip.RecentCommits;
+import io.cleave.core.protocol.Control.Heartbeat;
 import io.cleave.core.protocol.Control.LookAt;
+import io.cleave.core.protocol.Gossip;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.Change;
@@ -22,13 +25,21 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 
-/** Tells nodes of the commits that concern them. The rest reaches them by gossip. */
+/**
+ * Tells nodes of the commits that concern them. The rest reaches them by gossip. Those that a hand-over waits for are sent the
+ * commits themselves, which saves the round trip of asking.
+ */
 final class CommitNotifier {
+    /** For each commit, to all nodes together. The others ask, and may be sent on to a neighbour. */
+    private static final int MOST_CHANGES_SENT = 8192;
+
     private final ToLongFunction<Incarnation> timeoutMsOf;
     private final LongSupplier meanAppends;
     private final Function<Incarnation, List<Integer>> slowNodes;
     private final Network network;
     private final Map<Integer, Long> concerning = new HashMap<>();
+    private final Map<Integer, Long> reportedVersions = new HashMap<>();
+    private final RecentCommits recent = new RecentCommits();
     private long concerningAll;
 
     CommitNotifier(
@@ -57,6 +68,10 @@ final class CommitNotifier {
                         timeoutMsOf.applyAsLong(incarnation),
                         meanAppends.getAsLong(),
                         slowNodes.apply(incarnation)));
+    }
+
+    void heard(Heartbeat heartbeat) {
+        reportedVersions.put(heartbeat.from().node(), heartbeat.tableVersion());
     }
 
     void tell(Member member, Table table) {
@@ -93,7 +108,27 @@ final class CommitNotifier {
             concerningAll = commit.version();
             after.members().stream().filter(Member::live).forEach(member -> parties.add(member.id()));
         }
-        parties.stream().map(after::member).filter(Objects::nonNull).forEach(member -> tell(member, after));
+        recent.add(commit, 0);
+        boolean isAwaited = after.ringVersion() > before.ringVersion()
+                || commit.changes().stream().anyMatch(Change.PutSplit.class::isInstance);
+        tellAll(parties.stream().map(after::member).filter(Objects::nonNull).toList(), after, isAwaited);
+    }
+
+    private void tellAll(List<Member> members, Table table, boolean isAwaited) {
+        Map<Long, List<Commit>> byVersion = new HashMap<>();
+        int room = isAwaited ? MOST_CHANGES_SENT : -1;
+        for (Member member : members) {
+            Long reported = reportedVersions.get(member.id());
+            List<Commit> missing = reported == null || room < 0 || !member.live()
+                    ? List.of()
+                    : byVersion.computeIfAbsent(reported, recent::after);
+            room -= missing.stream().mapToInt(each -> each.changes().size()).sum();
+            if (missing.isEmpty() || room < 0) {
+                tell(member, table);
+            } else {
+                network.send(member.info().peer(), new Gossip.Commits(missing));
+            }
+        }
     }
 
     /**

@@ -219,6 +219,7 @@ public final class Coordinator {
             progress.heard(heartbeat, index);
             adoptions.heard(heartbeat, index);
             overfull.heard(heartbeat, index);
+            notifier.heard(heartbeat);
             notifier.remind(from, heartbeat.from(), table);
         } else if (message instanceof Control.Leaving leaving) {
             shutdowns.asked(from, leaving, table);

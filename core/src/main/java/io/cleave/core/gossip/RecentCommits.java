@@ -6,14 +6,14 @@ import java.util.Deque;
 import java.util.List;
 
 /** The consecutive commits that led to a follower's table, as many as are cheaper to send than the table itself. */
-final class RecentCommits {
+public final class RecentCommits {
     private static final int MAX_COMMITS = 256;
     private static final int CHANGES_IN_ANY_TABLE = 4096;
 
     private final Deque<Commit> commits = new ArrayDeque<>();
     private int changes;
 
-    void add(Commit commit, int rowsInTable) {
+    public void add(Commit commit, int rowsInTable) {
         if (!commits.isEmpty() && commits.getLast().version() + 1 != commit.version()) {
             clear();
         }
@@ -30,7 +30,7 @@ final class RecentCommits {
     }
 
     /** All that follow {@code version}, or none if the first of them is forgotten. */
-    List<Commit> after(long version) {
+    public List<Commit> after(long version) {
         if (commits.isEmpty() || commits.getFirst().version() > version + 1) {
             return List.of();
         }

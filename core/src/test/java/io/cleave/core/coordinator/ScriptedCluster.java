@@ -27,6 +27,7 @@ import io.cleave.core.protocol.Control.Slice;
 import io.cleave.core.protocol.Control.Survey;
 import io.cleave.core.protocol.Control.Surveyed;
 import io.cleave.core.protocol.ExpiryTrouble;
+import io.cleave.core.protocol.Gossip;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.protocol.TurnedAway;
 import io.cleave.core.ring.Address;
@@ -443,6 +444,9 @@ final class ScriptedCluster implements Clock {
             nodes.get(to.port()).toldSlow = lookAt.slowNodes();
             nodes.get(to.port()).toldVersion = lookAt.version();
             nodes.get(to.port()).toldTimeoutMs = lookAt.nodeTimeoutMs();
+        } else if (message instanceof Gossip.Commits sent) {
+            nodes.get(to.port()).toldVersion =
+                    sent.commits().get(sent.commits().size() - 1).version();
         } else if (message instanceof Control.Suspected warning) {
             nodes.get(to.port()).warnedOf = warning.ranges();
             nodes.get(to.port()).warnings++;

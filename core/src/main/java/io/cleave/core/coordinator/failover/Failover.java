@@ -150,6 +150,9 @@ public final class Failover {
                 draft.put(SplitEdits.withSource(split, heir.incarnation()));
             }
         }
+        if (passed > 0) {
+            heirPlanner.announce(dead, plan, index);
+        }
         if (passed == owned) {
             draft.bury(dead);
         } else if (passed == 0) {

@@ -190,6 +190,15 @@ public final class HeirPlanner {
         var unused = logs.knownDurable(writer.logId());
     }
 
+    /** The log is closed by now, so they can read to its end while the commit that names them is being written. */
+    void announce(Incarnation dead, Map<Partition, Member> plan, TableIndex index) {
+        Map<Long, Member> others = new HashMap<>();
+        plan.forEach((partition, heir) -> others.put(partition.id(), heir));
+        // Its own node has closed the log itself.
+        others.values().removeIf(heir -> heir.id() == dead.node());
+        warn(dead, others, index);
+    }
+
     /** Whoever is taking a range over from the suspect will need its log too. */
     private void warn(Incarnation suspect, Map<Long, Member> planned, TableIndex index) {
         Map<Member, List<HashRange>> shares = new LinkedHashMap<>();

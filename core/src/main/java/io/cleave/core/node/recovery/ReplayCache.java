@@ -175,7 +175,8 @@ public final class ReplayCache {
             idleOrNot.replay.window.hurry();
         }
         if (archive != null) {
-            readLive(writer, archive, 0, reportOf(writer, archive));
+            // Unlike the bookies, the store knows the very end of a log that has just been closed.
+            readLive(writer, archive, environment.logs().knownDurable(writer.logId()), reportOf(writer, archive));
         }
     }
 
@@ -188,7 +189,7 @@ public final class ReplayCache {
         if (archive != null) {
             archive.replay.widen();
             archive.replay.window.followerReads();
-            readLive(writer, archive, 0, whenRead);
+            readLive(writer, archive, probe(archive), whenRead);
         }
         return archive != null;
     }
@@ -219,7 +220,8 @@ public final class ReplayCache {
         long dueAt = archive.pursuit.endedAtNanos() + restNanos;
         if (!archive.reading && dueAt <= now && !(isSealed && archive.replay.reaches(entries))) {
             archive.replay.window.destinationReads(need == Need.NOW || need == Need.AT_ONCE);
-            readLive(writer, archive, target, () -> {});
+            readLive(
+                    writer, archive, target > 0 ? CompletableFuture.completedFuture(target) : probe(archive), () -> {});
         }
         return new Followed(
                 archive.reading ? null : archive.replay,
@@ -333,16 +335,14 @@ public final class ReplayCache {
         return archive;
     }
 
-    /** @param entries how many to read, or 0 for as many as the bookies say are durable */
-    private void readLive(Incarnation writer, Archive archive, long entries, Runnable whenRead) {
+    /** @param durable how many entries to read */
+    private void readLive(Incarnation writer, Archive archive, CompletableFuture<Long> durable, Runnable whenRead) {
         Replay sofar = archive.replay;
         // What couldn't be read may be gone for good, and then only a later checkpoint helps.
         boolean hasFailed = archive.pursuit.hasFailed();
         archive.wasReadAhead = true;
         archive.pursuit.began(environment.clock().nanos());
         allotRoom(writer, archive);
-        CompletableFuture<Long> durable =
-                entries > 0 ? CompletableFuture.completedFuture(entries) : probe(sofar, archive.saidDurable);
         afterRead(
                 archive,
                 durable.thenCompose(end -> (hasFailed ? replayer.advance(sofar, end) : replayer.keepUp(sofar, end))
@@ -358,7 +358,9 @@ public final class ReplayCache {
     }
 
     /** Bookies don't know that a log's last entry is durable, and know nothing at all of one whose ledger is still empty. */
-    private CompletableFuture<Long> probe(Replay sofar, long saidDurable) {
+    private CompletableFuture<Long> probe(Archive archive) {
+        Replay sofar = archive.replay;
+        long saidDurable = archive.saidDurable;
         long known = Math.max(saidDurable, sofar.next());
         return environment.logs().knownDurableBeyond(sofar.logId(), known).thenApply(end -> Math.max(end, saidDurable));
     }
@@ -392,7 +394,7 @@ public final class ReplayCache {
 
     private CompletableFuture<Replay> replayToTheEnd(Replay sofar, long end) {
         Logs logs = environment.logs();
-        return replayer.advance(sofar, end)
+        return replayer.finish(sofar, end)
                 .thenCompose(whole -> logs.mayBeCutShort(whole.logId())
                         ? withEarlierHolders(whole, end)
                         : CompletableFuture.completedFuture(whole))

@@ -22,10 +22,21 @@ record Replayer(LogReader logs, Executor background) {
     /** As {@link #advance}, for a replay that is usually only a moment behind. */
     CompletableFuture<Replay> keepUp(Replay sofar, long end) {
         long from = sofar.next();
-        if (from == 0 || end <= from || end - from > MAX_FRESH_ENTRIES) {
+        if (!isFresh(sofar, end)) {
             return advance(sofar, end);
         }
         return applyFrom(sofar, new ArrayDeque<>(logs.readEntries(sofar.logId(), from, (int) (end - from))), from, end);
+    }
+
+    /** As {@link #advance}, and a round trip quicker if little is left. What can't be read may lie before a later checkpoint. */
+    CompletableFuture<Replay> finish(Replay sofar, long end) {
+        return isFresh(sofar, end)
+                ? keepUp(sofar, end).exceptionallyCompose(failure -> advance(sofar, end))
+                : advance(sofar, end);
+    }
+
+    private static boolean isFresh(Replay sofar, long end) {
+        return sofar.next() > 0 && end > sofar.next() && end - sofar.next() <= MAX_FRESH_ENTRIES;
     }
 
     /**

@@ -69,14 +69,14 @@ public final class JitWarmup implements Clock, Broker.Watcher {
     private final Logs logs = new MemoryLogs();
     private final RandomGenerator random = new SplittableRandom(1);
     private final ByteBuffer batch = ByteBuffer.allocate(64);
-    private final boolean isBusy;
+    private final boolean isPaced;
     private final int[] sequences = new int[TOPICS];
     private Table table = Table.UNSEEDED;
     private long nanos;
 
-    /** @param isBusy whether the child is said to be, so that it comes by the source's log and not by pulls */
-    private JitWarmup(boolean isBusy) {
-        this.isBusy = isBusy;
+    /** @param isPaced whether the split is, so that the child comes by the source's log and not by pulls */
+    private JitWarmup(boolean isPaced) {
+        this.isPaced = isPaced;
     }
 
     /** Returns whether every topic ended up with the heir, holding exactly what was acknowledged. */
@@ -216,8 +216,8 @@ public final class JitWarmup implements Clock, Broker.Watcher {
     private Change split(Phase phase) {
         List<Child> children = List.of(
                 new Child(2, STAYING, Incarnation.NONE, Incarnation.NONE, 0, 0, 0),
-                new Child(3, MOVING, destination, Incarnation.NONE, TOPICS / 2, 0, isBusy ? 1e6 : 0));
-        Split.Terms terms = new Split.Terms(0, false, Split.Terms.NO_NEIGHBOUR, "", "");
+                new Child(3, MOVING, destination, Incarnation.NONE, TOPICS / 2, 0, 0));
+        Split.Terms terms = new Split.Terms(isPaced ? Integer.MAX_VALUE : 0, false, Split.Terms.NO_NEIGHBOUR, "", "");
         return new Change.PutSplit(
                 new Split(1, 0, source, phase, children, terms, 0, new Split.Timeline(0, 0, 0, 0, "")));
     }

@@ -138,6 +138,11 @@ public final class ChainStore {
         return update(logId, change, List.of(), ATTEMPTS);
     }
 
+    /** As {@link #update}, but the first try takes the chain to be as it was fetched earlier. */
+    public CompletableFuture<Chain> updateFrom(long logId, Stored fetched, UnaryOperator<Chain> change) {
+        return update(logId, fetched, change, List.of(), ATTEMPTS);
+    }
+
     /**
      * As {@link #update}, in one try, which lands only while the table has that version. It gives nothing if the table or
      * the chain has moved on.
@@ -306,22 +311,25 @@ public final class ChainStore {
 
     private CompletableFuture<Chain> update(
             long logId, UnaryOperator<Chain> change, List<Op> checks, int attemptsLeft) {
-        return fetch(logId).thenCompose(before -> {
-            Chain after = change.apply(before.chain());
-            if (after.equals(before.chain())) {
+        return fetch(logId).thenCompose(before -> update(logId, before, change, checks, attemptsLeft));
+    }
+
+    private CompletableFuture<Chain> update(
+            long logId, Stored before, UnaryOperator<Chain> change, List<Op> checks, int attemptsLeft) {
+        Chain after = change.apply(before.chain());
+        if (after.equals(before.chain())) {
+            return CompletableFuture.completedFuture(after);
+        }
+        return write(logId, after, before.version(), checks).thenCompose(code -> {
+            if (code == Code.OK) {
                 return CompletableFuture.completedFuture(after);
             }
-            return write(logId, after, before.version(), checks).thenCompose(code -> {
-                if (code == Code.OK) {
-                    return CompletableFuture.completedFuture(after);
-                }
-                boolean lostRace = code == Code.BADVERSION || code == Code.NODEEXISTS;
-                return lostRace && attemptsLeft > 1
-                        ? update(logId, change, checks, attemptsLeft - 1)
-                        : (lostRace ? forgetIfAhead(logId) : CompletableFuture.<Void>completedFuture(null))
-                                .thenCompose(ignored -> CompletableFuture.<Chain>failedFuture(
-                                        KeeperException.create(code, path(logId))));
-            });
+            boolean lostRace = code == Code.BADVERSION || code == Code.NODEEXISTS;
+            return lostRace && attemptsLeft > 1
+                    ? update(logId, change, checks, attemptsLeft - 1)
+                    : (lostRace ? forgetIfAhead(logId) : CompletableFuture.<Void>completedFuture(null))
+                            .thenCompose(ignored ->
+                                    CompletableFuture.<Chain>failedFuture(KeeperException.create(code, path(logId))));
         });
     }
 

@@ -12,6 +12,7 @@ import io.cleave.server.log.chain.Ledger;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,11 +27,18 @@ import java.util.stream.Collectors;
 /**
  * Finds the end of an open ledger. It reads forward from the last entry known to be durable until one is {@link
  * RecoveryVerdict#ABSENT}, and writes what it finds back to two bookies. Every read fences, and every step goes on as soon as
- * enough bookies have answered, so a dead or paused one costs nothing. Runs on the read connections' thread.
+ * enough bookies have answered, so a dead or paused one costs nothing. Later entries are asked for meanwhile, since a hot log has
+ * dozens in flight. Runs on the read connections' thread.
  */
 final class LedgerRecovery {
     private static final String ADVICE = "Start that node, or if its disk is gone for good, one with the same node.id"
             + " and an empty disk, on any machine. Draining it doesn't help";
+
+    private static final int FIRST_READ_AHEAD = 8;
+    private static final int MOST_READ_AHEAD = 64;
+
+    /** Much more could time out on a slow link. */
+    private static final int BYTES_READ_AHEAD = 1 << 20;
 
     private final Bookies bookies;
     private final Ledger ledger;
@@ -42,6 +50,11 @@ final class LedgerRecovery {
     /** The nodes that have been asked for their newest entry, except those that failed to answer. */
     private final Set<Integer> askedForNewest = new HashSet<>();
 
+    /** By entry: the answers that were asked for before the walk got there. */
+    private final Map<Long, CompletableFuture<Map<Integer, BookieAnswer>>> readAhead = new HashMap<>();
+
+    private int largestEntryBytes = 1;
+    private boolean mayReadAhead = true;
     private Envelope.Watermarks stamp = Envelope.Watermarks.NONE;
 
     private LedgerRecovery(Bookies bookies, Ledger ledger) {
@@ -74,7 +87,7 @@ final class LedgerRecovery {
         return fenceAndRead(node, EntryIds.LAST)
                 .thenApplyAsync(
                         answer -> {
-                            stamp = stamp.max(answer.stamp());
+                            note(answer);
                             if (answer.kind() == BookieAnswer.Kind.SILENT) {
                                 askedForNewest.remove(node);
                             }
@@ -90,8 +103,11 @@ final class LedgerRecovery {
     }
 
     private void examine(long entry) {
-        ask(node -> fenceAndRead(node, entry), answers -> verdict(answers) != RecoveryVerdict.UNDECIDED)
-                .thenAccept(answers -> {
+        CompletableFuture<Map<Integer, BookieAnswer>> early = readAhead.remove(entry);
+        CompletableFuture<Map<Integer, BookieAnswer>> asked =
+                early == null ? askFor(entry) : early.thenCompose(answers -> askAgainIfUndecided(entry, answers));
+        readAheadOf(entry);
+        asked.thenAccept(answers -> {
                     switch (verdict(answers)) {
                         case PRESENT -> {
                             keep(entry, answers);
@@ -102,6 +118,34 @@ final class LedgerRecovery {
                     }
                 })
                 .exceptionally(Bugs::report);
+    }
+
+    private CompletableFuture<Map<Integer, BookieAnswer>> askFor(long entry) {
+        return ask(node -> fenceAndRead(node, entry), answers -> verdict(answers) != RecoveryVerdict.UNDECIDED);
+    }
+
+    /** The longer the walk has been, the further it reads ahead. */
+    private void readAheadOf(long entry) {
+        int wanted = Math.min(MOST_READ_AHEAD, FIRST_READ_AHEAD + 3 * writtenBack.size());
+        int count = mayReadAhead ? Math.min(wanted, BYTES_READ_AHEAD / largestEntryBytes) : 0;
+        for (long later = entry + 1; later <= entry + count; later++) {
+            readAhead.computeIfAbsent(later, this::askFor);
+        }
+    }
+
+    /** A read that had to queue behind others may have timed out for that reason alone. */
+    private CompletableFuture<Map<Integer, BookieAnswer>> askAgainIfUndecided(
+            long entry, Map<Integer, BookieAnswer> answers) {
+        if (verdict(answers) != RecoveryVerdict.UNDECIDED) {
+            return CompletableFuture.completedFuture(answers);
+        }
+        mayReadAhead = false;
+        return askFor(entry);
+    }
+
+    private void note(BookieAnswer answer) {
+        stamp = stamp.max(answer.stamp());
+        largestEntryBytes = Math.max(largestEntryBytes, answer.payload().length);
     }
 
     /**
@@ -118,7 +162,7 @@ final class LedgerRecovery {
         }
         BookieAnswer found = holder.getValue();
         // The copy that is written back replaces the stamp from which the next attempt would start.
-        stamp = stamp.max(found.stamp());
+        note(found);
         writeBack(entry, found);
     }
 

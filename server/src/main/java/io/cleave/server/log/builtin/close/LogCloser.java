@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -49,13 +50,31 @@ public final class LogCloser {
         return end.whenComplete((entries, failure) -> underway.remove(logId, end));
     }
 
+    /**
+     * A ledger's end doesn't depend on the mark, so it is looked for while that is being written. Only the marked chain says
+     * which ledgers count.
+     */
     private CompletableFuture<Long> begin(long logId) {
-        return chains.update(logId, chain -> checkNotMissing(logId, chain).closing())
-                .thenCompose(chain ->
-                        recover(logId, chain.openLedgers()).thenCombine(chains.lastWriteOf(logId), LogCloser::dated))
-                .thenCompose(recovered ->
-                        chains.update(logId, chain -> checkNotEmptied(logId, chain, chain.closed(recovered))))
+        Map<List<Ledger>, CompletableFuture<List<Ledger>>> recoveries = new ConcurrentHashMap<>();
+        Function<Chain, CompletableFuture<List<Ledger>>> recoverOnce =
+                chain -> recoveries.computeIfAbsent(chain.openLedgers(), open -> recover(logId, open));
+        return chains.update(logId, chain -> {
+                    var unused = recoverOnce.apply(checkNotMissing(logId, chain));
+                    return chain.closing();
+                })
+                .thenCompose(marked -> marked.state() == Chain.State.CLOSED
+                        ? CompletableFuture.completedFuture(marked)
+                        : recordEnd(logId, recoverOnce.apply(marked)))
                 .thenApply(Chain::end);
+    }
+
+    /** The chain is read while the ledgers are still being recovered, and again only if it has changed by then. */
+    private CompletableFuture<Chain> recordEnd(long logId, CompletableFuture<List<Ledger>> recovered) {
+        CompletableFuture<ChainStore.Stored> marked = chains.fetch(logId);
+        return recovered
+                .thenCombine(chains.lastWriteOf(logId), LogCloser::dated)
+                .thenCompose(ended -> marked.thenCompose(before ->
+                        chains.updateFrom(logId, before, chain -> checkNotEmptied(logId, chain, chain.closed(ended)))));
     }
 
     private static List<Ledger> dated(List<Ledger> ended, StoreMoment moment) {

@@ -133,8 +133,8 @@ public final class BulkReader {
     /** As {@link #choose}, but a copy that repair has yet to look at will do too. A failed node's last ledger has only such. */
     @Nullable
     Source chooseAny(Ledger ledger, RecordPosition position, Set<Source> excluded) {
-        Source checked = choose(ledger, position, excluded);
-        return checked != null ? checked : copies.choose(ledger, -1, excluded, loop.nanos());
+        Source checked = copies.chooseForReplay(ledger, position.entry(), excluded, loop.nanos());
+        return checked != null ? checked : copies.chooseForReplay(ledger, -1, excluded, loop.nanos());
     }
 
     /** The most that one order should ask of it. */

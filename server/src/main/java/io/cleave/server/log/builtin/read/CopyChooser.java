@@ -69,9 +69,19 @@ final class CopyChooser {
     /** Among equals a node keeps to one copy of a ledger, since that bookie has read ahead for it. Null if none will do. */
     @Nullable
     Source choose(Ledger ledger, long entry, Set<Source> excluded, long now) {
+        return choose(ledger, entry, excluded, now, false);
+    }
+
+    /** The same, but the writer's own copy comes last. A log is replayed because its writer is busy or has failed. */
+    @Nullable
+    Source chooseForReplay(Ledger ledger, long entry, Set<Source> excluded, long now) {
+        return choose(ledger, entry, excluded, now, true);
+    }
+
+    private @Nullable Source choose(Ledger ledger, long entry, Set<Source> excluded, long now, boolean sparesWriter) {
         Table table = tables.get();
         Source best = null;
-        int bestDistance = Integer.MAX_VALUE;
+        int bestRank = Integer.MAX_VALUE;
         int copies = ledger.copies().size();
         for (int i = 0; i < copies; i++) {
             Copy copy = ledger.copies().get(Math.floorMod(Long.hashCode(ledger.id()) + self + i, copies));
@@ -81,9 +91,10 @@ final class CopyChooser {
             }
             int distance = copy.node() == self ? 0 : member.info().zone().equals(table.zoneOf(self)) ? 1 : 2;
             Source source = sources.computeIfAbsent(member.info().peer(), peer -> new Source(peer, distance == 0));
-            if (distance < bestDistance && !excluded.contains(source) && !source.isShunned(now)) {
+            int rank = sparesWriter && distance > 0 && copy.node() == Ledger.writer(ledger.id()) ? 3 : distance;
+            if (rank < bestRank && !excluded.contains(source) && !source.isShunned(now)) {
                 best = source;
-                bestDistance = distance;
+                bestRank = rank;
             }
         }
         return best;
