@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -50,30 +49,20 @@ public final class LogCloser {
         return end.whenComplete((entries, failure) -> underway.remove(logId, end));
     }
 
-    /**
-     * A ledger's end doesn't depend on the mark, so it is looked for while that is being written. Only the marked chain says
-     * which ledgers count.
-     */
     private CompletableFuture<Long> begin(long logId) {
-        Map<List<Ledger>, CompletableFuture<List<Ledger>>> recoveries = new ConcurrentHashMap<>();
-        Function<Chain, CompletableFuture<List<Ledger>>> recoverOnce =
-                chain -> recoveries.computeIfAbsent(chain.openLedgers(), open -> recover(logId, open));
-        return chains.update(logId, chain -> {
-                    var unused = recoverOnce.apply(checkNotMissing(logId, chain));
-                    return chain.closing();
-                })
+        return chains.update(logId, chain -> checkNotMissing(logId, chain).closing())
                 .thenCompose(marked -> marked.state() == Chain.State.CLOSED
                         ? CompletableFuture.completedFuture(marked)
-                        : recordEnd(logId, recoverOnce.apply(marked)))
+                        : end(logId, marked))
                 .thenApply(Chain::end);
     }
 
-    /** The chain is read while the ledgers are still being recovered, and again only if it has changed by then. */
-    private CompletableFuture<Chain> recordEnd(long logId, CompletableFuture<List<Ledger>> recovered) {
-        CompletableFuture<ChainStore.Stored> marked = chains.fetch(logId);
-        return recovered
+    /** The chain is fetched while the ledgers are being recovered, and again only if it has changed by then. */
+    private CompletableFuture<Chain> end(long logId, Chain marked) {
+        CompletableFuture<ChainStore.Stored> fetched = chains.fetch(logId);
+        return recover(logId, marked.openLedgers())
                 .thenCombine(chains.lastWriteOf(logId), LogCloser::dated)
-                .thenCompose(ended -> marked.thenCompose(before ->
+                .thenCompose(ended -> fetched.thenCompose(before ->
                         chains.updateFrom(logId, before, chain -> checkNotEmptied(logId, chain, chain.closed(ended)))));
     }
 
