@@ -154,7 +154,7 @@ public final class Owner implements Logs.Listener {
         pledger = new RetentionPledger(state, store.keeping, environment.network(), 4 * settings.chunkTopics());
         names = new NameScanner(state, environment, groups, 4 * settings.chunkTopics());
         source = new HandoverSource(state, environment);
-        replayCache = new ReplayCache(environment, this::rangesToReplay, this::roomToInherit);
+        replayCache = new ReplayCache(environment, this::rangesToReplay, this::roomToInherit, settings.unpackedBytes());
         follower = new LogFollower(state, environment, replayCache);
         destination =
                 new HandoverDestination(state, environment, checkpointer, replayCache, settings, totals.handOvers());
@@ -248,8 +248,7 @@ public final class Owner implements Logs.Listener {
             checkpointer.cutEntry();
         }
         state.log.checkIfWanted();
-        state.topics.packIdleAbove(
-                settings.packsAlways() ? 0 : settings.memory().unpackedBytes());
+        state.topics.packIdleAbove(settings.unpackedBytes());
         if (checkpointer.dueAtNanos() > now) {
             wakeAt = Math.min(wakeAt, checkpointer.dueAtNanos());
         }
@@ -290,6 +289,8 @@ public final class Owner implements Logs.Listener {
 
     public Control.Heartbeat heartbeat(int machineBusyPercent, Timings timings) {
         milestonesReported = milestones();
+        follower.ownAppendsQueue(
+                1000 * timings.strain().queueMicros() - settings.linger().toNanos());
         Table table = state.table();
         long now = environment.clock().nanos();
         boolean loadsDue = loads.isDue(now);

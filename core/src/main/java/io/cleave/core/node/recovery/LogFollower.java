@@ -10,7 +10,8 @@ import java.util.List;
 
 /**
  * Keeps a replay of one busy node's log a moment behind its writer. If that node fails, this one inherits with only the
- * last entries left to read, however many topics the log holds and whether or not there was any warning.
+ * last entries left to read, however many topics the log holds and whether or not there was any warning. Its own writers
+ * come first, so it falls behind while they queue.
  */
 public final class LogFollower {
     private static final long READ_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
@@ -23,6 +24,8 @@ public final class LogFollower {
     /** A replay that has gathered clutter is begun again, which leaves a large log unfollowed for seconds. */
     private static final long RESTART_INTERVAL_NANOS = Duration.ofMinutes(10).toNanos();
 
+    private static final long OVERLOADED_QUEUE_NANOS = Duration.ofMillis(10).toNanos();
+
     private final OwnerState state;
     private final NodeEnvironment environment;
     private final ReplayCache replayCache;
@@ -33,6 +36,7 @@ public final class LogFollower {
     private long bytesReplayed;
     private int emptyReads;
     private boolean reading;
+    private boolean isOverloaded;
 
     private FollowedRanges ranges = new FollowedRanges(Incarnation.NONE, 0);
 
@@ -70,6 +74,14 @@ public final class LogFollower {
         }
     }
 
+    /** @param nanos for how long they have lately waited for this node's thread, beyond the linger */
+    public void ownAppendsQueue(long nanos) {
+        isOverloaded = nanos > OVERLOADED_QUEUE_NANOS;
+        if (isOverloaded) {
+            replayCache.rest(writer);
+        }
+    }
+
     /** Returns when to be called again. */
     public long step(long nowNanos) {
         if (writer().equals(Incarnation.NONE) || reading) {
@@ -87,7 +99,7 @@ public final class LogFollower {
             replayCache.discardIfCluttered(writer());
         }
         nextReadNanos = nowNanos + READ_INTERVAL_NANOS;
-        reading = replayCache.standBy(writer(), followTable(nowNanos), this::readEnded);
+        reading = !isOverloaded && replayCache.standBy(writer(), followTable(nowNanos), this::readEnded);
         return nextReadNanos;
     }
 

@@ -14,6 +14,8 @@ final class ReadWindow {
 
     private volatile int reads = WIDEST;
     private volatile boolean isClosed;
+    private volatile boolean isResting;
+    private boolean isForFollower;
 
     /** Belongs to the thread that replays. Until entries have come, they are taken to be large. */
     private int recentEntryBytes = 64 << 10;
@@ -34,17 +36,20 @@ final class ReadWindow {
 
     /** Each such read may be twice as fast as the last, so a follower catches up with any writer that an heir could. */
     void followerReads() {
+        beginFor(true);
         reads = followersReads;
         followersReads = Math.min(WIDEST, 2 * followersReads);
     }
 
     /** For a range that is on its way from a live writer, which its appends wait for only after the cutover. */
     void destinationReads(boolean isWaitedFor) {
+        beginFor(false);
         reads = isWaitedFor ? WIDEST : followersReads;
     }
 
     /** The writer is suspected or evicted, so appends may soon wait for this replay. */
     void hurry() {
+        beginFor(false);
         followersReads = WIDEST;
         reads = WIDEST;
     }
@@ -54,7 +59,17 @@ final class ReadWindow {
         isClosed = true;
     }
 
-    boolean isClosed() {
-        return isClosed;
+    /** The same for just this read, if it is only a follower's. */
+    void rest() {
+        isResting = isForFollower;
+    }
+
+    boolean mustStop() {
+        return isClosed || isResting;
+    }
+
+    private void beginFor(boolean follower) {
+        isForFollower = follower;
+        isResting = false;
     }
 }

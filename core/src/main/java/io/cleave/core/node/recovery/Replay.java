@@ -138,7 +138,7 @@ public final class Replay {
                 RecordPosition position = new RecordPosition(logId, entry, in.position());
                 apply(in.slice(in.int32()), position, header);
             }
-            topics.packIdle();
+            topics.packIdleAbove(limit.unpackedBytes);
         }
         limit.enforce(topics);
     }

@@ -66,6 +66,7 @@ public final class ReplayCache {
     private final NodeEnvironment environment;
     private final Supplier<List<HashRange>> incoming;
     private final ToLongFunction<Incarnation> room;
+    private final long unpackedBytes;
     private final Replayer replayer;
     private final RangeRewinder rewinder;
     private final Map<Incarnation, Archive> archives = new HashMap<>();
@@ -82,9 +83,14 @@ public final class ReplayCache {
     /**
      * @param incoming the ranges that are on their way in, and may yet need a log
      * @param room how much more memory topics may take, for the sake of a writer's log
+     * @param unpackedBytes a replay whose topics count for less leaves them as objects
      */
     public ReplayCache(
-            NodeEnvironment environment, Supplier<List<HashRange>> incoming, ToLongFunction<Incarnation> room) {
+            NodeEnvironment environment,
+            Supplier<List<HashRange>> incoming,
+            ToLongFunction<Incarnation> room,
+            long unpackedBytes) {
+        this.unpackedBytes = unpackedBytes;
         this.room = room;
         this.environment = environment;
         this.incoming = incoming;
@@ -192,6 +198,17 @@ public final class ReplayCache {
             readLive(writer, archive, probe(archive), whenRead);
         }
         return archive != null;
+    }
+
+    /** Keeps a follower's replay as it is. A read that nobody else needs is broken off. */
+    void rest(Incarnation writer) {
+        Archive archive = archives.get(writer);
+        if (archive != null) {
+            archive.wantedAtNanos = environment.clock().nanos();
+            if (!isNeeded(archive) && !archive.closing) {
+                archive.replay.window.rest();
+            }
+        }
     }
 
     /** Whether a replay of that live log has the range, and was up to date a moment ago. */
@@ -327,6 +344,7 @@ public final class ReplayCache {
             }
         }
         archive.replay.limit.setRoom(bytes);
+        archive.replay.limit.unpackedBytes = unpackedBytes;
     }
 
     private Archive wanted(Incarnation writer) {

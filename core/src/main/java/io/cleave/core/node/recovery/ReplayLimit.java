@@ -16,7 +16,8 @@ import java.util.stream.Stream;
 final class ReplayLimit {
     private final Map<HashRange, Long> givenUp = new LinkedHashMap<>();
 
-    // The node's thread uses these three while another replays.
+    // The node's thread uses these while another replays.
+    volatile long unpackedBytes;
     private volatile List<HashRange> ranges;
     private volatile long roomBytes = Long.MAX_VALUE;
     private volatile long heldBytes;

@@ -66,14 +66,14 @@ record Replayer(LogReader logs, Executor background) {
         if (reads.isEmpty()) {
             return CompletableFuture.completedFuture(replay);
         }
-        if (replay.window.isClosed()) {
+        if (replay.window.mustStop()) {
             return CompletableFuture.failedFuture(new CancellationException());
         }
         return reads.element()
                 .thenComposeAsync(
                         first -> {
                             long next = from;
-                            while (!reads.isEmpty() && reads.element().isDone() && !replay.window.isClosed()) {
+                            while (!reads.isEmpty() && reads.element().isDone() && !replay.window.mustStop()) {
                                 apply(replay, next++, reads.remove().join());
                                 readMore(replay, reads, next, end);
                             }

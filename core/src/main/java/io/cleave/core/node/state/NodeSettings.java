@@ -53,6 +53,11 @@ public record NodeSettings(
         return new NodeSettings(linger, 4 << 20, checkpointAge, 512, false);
     }
 
+    /** Topics that count for less in all stay objects. */
+    public long unpackedBytes() {
+        return packsAlways ? 0 : memory.unpackedBytes();
+    }
+
     public NodeSettings withMemory(TopicMemory other) {
         return new NodeSettings(
                 linger,

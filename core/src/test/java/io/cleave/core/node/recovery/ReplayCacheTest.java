@@ -40,7 +40,8 @@ class ReplayCacheTest implements Clock, Logs, WholeEntries {
     private final ReplayCache cache = new ReplayCache(
             new NodeEnvironment(null, this, this, new Random(1), Runnable::run, Runnable::run, null, event -> {}),
             () -> List.of(HashRange.ALL),
-            writer -> Long.MAX_VALUE);
+            writer -> Long.MAX_VALUE,
+            0);
 
     @BeforeEach
     void writeTheLog() {
@@ -122,6 +123,38 @@ class ReplayCacheTest implements Clock, Logs, WholeEntries {
         unanswered.get(0).complete(entries.get(0));
 
         assertThat(unanswered).hasSize(ReadWindow.NARROWEST);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOverloadedFollowerBreaksItsReadOffUnlessItHasBeenWarned(boolean isWarned) {
+        disksAreSlow = true;
+        readsLeft = 1;
+        cache.standBy(WRITER, List.of(HashRange.ALL), () -> {});
+        if (isWarned) {
+            cache.readAhead(WRITER, List.of(HashRange.ALL));
+        }
+
+        cache.rest(WRITER);
+        unanswered.get(0).complete(entries.get(0));
+
+        assertThat(cache.bytesReplayed(WRITER)).isEqualTo(isWarned ? entries.get(0).length : 0);
+    }
+
+    @Test
+    void aFollowerThatHasRestedStillInheritsEverything() {
+        disksAreSlow = true;
+        readsLeft = 1;
+        cache.standBy(WRITER, List.of(HashRange.ALL), () -> {});
+        unanswered.get(0).complete(entries.get(0));
+        cache.rest(WRITER);
+        unanswered.get(1).complete(entries.get(1));
+
+        readsLeft = Integer.MAX_VALUE;
+
+        assertThat(cache.replayOf(WRITER, HashRange.ALL))
+                .extracting(Replay::topicCount)
+                .isEqualTo((long) TOPICS);
     }
 
     @Override
