@@ -2,10 +2,14 @@ package io.cleave.core.coordinator;
 
 import io.cleave.core.Clock;
 import io.cleave.core.coordinator.state.CoordinatorSettings;
+import io.cleave.core.format.Formats;
 import io.cleave.core.load.Heaviest;
+import io.cleave.core.load.Load;
+import io.cleave.core.load.NamedLoad;
 import io.cleave.core.log.LogEnds;
 import io.cleave.core.metrics.Timings;
 import io.cleave.core.protocol.Control;
+import io.cleave.core.protocol.Message;
 import io.cleave.core.table.Commit;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
@@ -31,8 +35,8 @@ public final class FailoverWarmup implements Clock, LogEnds {
     /** Returns the commits that would follow if the owner of the first partition were killed. */
     public static List<Commit> play(CoordinatorSettings settings, Table table) {
         FailoverWarmup world = new FailoverWarmup();
-        Coordinator coordinator =
-                new Coordinator(settings, table, world, new Random(0), (to, message) -> {}, world, Runnable::run);
+        Coordinator coordinator = new Coordinator(
+                settings, table, world, new Random(0), (to, message) -> carried(message), world, Runnable::run);
         int victim = table.partitions().get(0).owner().node();
         List<Commit> commits = new ArrayList<>();
         for (int round = 0; round < ROUNDS; round++) {
@@ -40,7 +44,7 @@ public final class FailoverWarmup implements Clock, LogEnds {
                 if (member.id() == victim) {
                     coordinator.vanished(member.info().peer());
                 } else {
-                    coordinator.receive(member.info().peer(), heartbeatOf(member, table));
+                    coordinator.receive(member.info().peer(), (Control) carried(heartbeatOf(member, table)));
                 }
             }
             world.nanos += settings.nodeTimeout().toNanos() / ROUNDS_PER_TIMEOUT;
@@ -50,7 +54,12 @@ public final class FailoverWarmup implements Clock, LogEnds {
                 coordinator.landed(decision);
             });
         }
+        var unused = coordinator.overview();
         return commits;
+    }
+
+    private static Message carried(Message message) {
+        return Formats.MESSAGE.decode(Formats.MESSAGE.encode(message));
     }
 
     private static Control.Heartbeat heartbeatOf(Member member, Table table) {
@@ -60,7 +69,7 @@ public final class FailoverWarmup implements Clock, LogEnds {
                 table.ringVersion(),
                 true,
                 0,
-                List.of(),
+                List.of(new Control.PartitionLoad(table.partitions().get(0).id(), 0, 0, 0, Load.NONE, NamedLoad.NONE)),
                 Heaviest.NOBODY,
                 List.of(),
                 List.of(),

@@ -148,7 +148,7 @@ public final class CoordinatorRole implements Candidate, Monitored, AutoCloseabl
                         role::vanished);
         process.peers().repeat(WATCH_HOLDER_EVERY, role.lostHolders::watch);
         if (!process.config().flag(Setting.SMALL)) {
-            TermWarmup.startWhenReady(process);
+            TermWarmup.startWhenReady(process, role.lease);
         }
         if (!process.config().roles().contains(Role.NODE)) {
             process.peers().repeat(ANNOUNCE_EVERY, role::announceFormatLevel);

@@ -6,6 +6,8 @@ import io.cleave.core.table.Commit;
 import io.cleave.core.table.Table;
 import io.cleave.server.context.ProcessContext;
 import io.cleave.server.log.CoordinatorLogs;
+import io.cleave.server.log.builtin.close.CloseWarmup;
+import io.cleave.server.store.Lease;
 import io.cleave.server.store.TableReader;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -24,11 +26,11 @@ final class TermWarmup {
     private TermWarmup() {}
 
     /** Waits for a table whose partitions have been dealt out, and then works on a thread of its own. */
-    static void startWhenReady(ProcessContext process) {
+    static void startWhenReady(ProcessContext process, Lease lease) {
         AtomicBoolean started = new AtomicBoolean();
         process.tables().onChange(table -> {
             if (!started.get() && isDealtOut(table) && !started.getAndSet(true)) {
-                Thread thread = new Thread(() -> run(process, table), "term-warmup");
+                Thread thread = new Thread(() -> run(process, lease, table), "term-warmup");
                 thread.setDaemon(true);
                 thread.start();
             }
@@ -39,13 +41,15 @@ final class TermWarmup {
         return table.version() > 0 && table.isLive(table.partitions().get(0).owner());
     }
 
-    private static void run(ProcessContext process, Table table) {
+    private static void run(ProcessContext process, Lease lease, Table table) {
         try (CoordinatorLogs logs = process.logEngine().forCoordinator(process.store(), () -> table)) {
             for (Commit commit : FailoverWarmup.play(Term.settings(process.config()), table)) {
                 Formats.COMMIT.encode(commit);
             }
             new TableReader(process.store()).load();
+            new Term(process, lease, table).close();
             logs.knownDurable(table.partitions().get(0).owner().logId())
+                    .thenCompose(durable -> CloseWarmup.play(table))
                     .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                     .join();
         } catch (RuntimeException e) {

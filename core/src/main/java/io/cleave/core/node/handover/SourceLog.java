@@ -36,6 +36,7 @@ final class SourceLog implements Supply {
     private long countedAt;
     private long lackingBytes;
     private boolean isCaughtUp;
+    private boolean readsAreQuick;
     private boolean hasReadForSeal;
     private boolean hasAskedForSeal;
 
@@ -58,8 +59,8 @@ final class SourceLog implements Supply {
             return wakeAt;
         }
         long now = environment.clock().nanos();
-        // Straight after a read the least is left, and no read is in the way of the last one.
-        boolean asksFirst = maySeal && isCaughtUp && replay != null && !hasAskedForSeal;
+        // Straight after a read the least is left. But writers who have the new ring shouldn't wait for a slow one.
+        boolean asksFirst = maySeal && isCaughtUp && (replay != null || !readsAreQuick) && !hasAskedForSeal;
         hasAskedForSeal |= asksFirst;
         if (asksFirst || now - sentAtNanos >= RESEND_NANOS) {
             sentAtNanos = now;
@@ -78,6 +79,7 @@ final class SourceLog implements Supply {
         }
         lackingBytes = replay == null ? lackingBytes : replayCache.lackingBytes(replay, link.range);
         isCaughtUp = followed.isCaughtUp() && lackingBytes == 0;
+        readsAreQuick = followed.isQuick();
         bytesReplayed = followed.bytes();
         return followed.wakeAtNanos();
     }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class SourcePull implements Supply {
     private static final long RESEND_NANOS = Duration.ofMillis(250).toNanos();
 
-    /** Between passes, while the cutover is awaited. */
+    /** Between the starts of passes, while the cutover is awaited. */
     private static final long REST_NANOS = Duration.ofMillis(100).toNanos();
 
     private static final long PACED_REST_NANOS = Duration.ofMillis(10).toNanos();
@@ -61,6 +61,8 @@ final class SourcePull implements Supply {
     private long topicsOfLastPass = Long.MAX_VALUE;
     private long recordedForNanos = Long.MAX_VALUE;
     private long answeredAtNanos = Long.MIN_VALUE / 2;
+    private long passBeganAtNanos;
+    private long lastPassNanos;
     private long chunks;
     private boolean isCaughtUp;
     private boolean beganAfterCutover;
@@ -76,9 +78,13 @@ final class SourcePull implements Supply {
     @Override
     public long step(Need need, boolean maySeal) {
         long now = environment.clock().nanos();
+        if (maySeal && !isSealing && isCaughtUp && arePassesSlow()) {
+            // Writers who have the new ring are waiting already.
+            slices.clear();
+        }
         if (slices.isEmpty() && !isSealing) {
-            if (isCaughtUp && !maySeal && now < answeredAtNanos + REST_NANOS) {
-                return answeredAtNanos + REST_NANOS;
+            if (isCaughtUp && !maySeal && now < passBeganAtNanos + REST_NANOS) {
+                return passBeganAtNanos + REST_NANOS;
             }
             beginPass(maySeal);
         }
@@ -103,13 +109,19 @@ final class SourcePull implements Supply {
         return Math.max(slice.sentAtNanos, answeredAtNanos) + RESEND_NANOS;
     }
 
-    /** Changes pile up during a rest, so an open pass goes before the sealed one unless they are few. */
+    /** Changes pile up during a rest, so an open pass goes before the sealed one unless they are few, or as many would pile up during it. */
     private void beginPass(boolean maySeal) {
-        isSealing = maySeal && isCaughtUp && (beganAfterCutover || topicsOfLastPass < chunkTopics / 2);
+        isSealing =
+                maySeal && isCaughtUp && (beganAfterCutover || topicsOfLastPass < chunkTopics / 2 || arePassesSlow());
         beganAfterCutover = maySeal;
         earliestStampOfPass = Long.MAX_VALUE;
         topicsOfPass = 0;
-        slices.put(environment.random().nextLong(), new Slice(link.range));
+        passBeganAtNanos = environment.clock().nanos();
+        ask(link.range, since == 0 ? 1 : topicsOfLastPass / TARGET_FILL / chunkTopics, MOST_SLICES);
+    }
+
+    private boolean arePassesSlow() {
+        return lastPassNanos > REST_NANOS / 2;
     }
 
     @Override
@@ -163,8 +175,11 @@ final class SourcePull implements Supply {
     private void askForRest(HashRange asked, long through) {
         HashRange rest = new HashRange(through + 1, asked.last());
         double chunksLeft = widthOf(rest) / widthOf(new HashRange(asked.first(), through)) / TARGET_FILL;
-        int room = since == 0 && pace.isSet() ? 1 : MOST_SLICES - slices.size();
-        long count = (long) Math.max(1, Math.min(room, Math.ceil(chunksLeft)));
+        ask(rest, chunksLeft, since == 0 && pace.isSet() ? 1 : MOST_SLICES - slices.size());
+    }
+
+    private void ask(HashRange rest, double expectedChunks, int mostSlices) {
+        long count = (long) Math.max(1, Math.min(mostSlices, Math.ceil(expectedChunks)));
         long step = Long.divideUnsigned(rest.last() - rest.first(), count);
         long first = rest.first();
         for (long left = step == 0 ? 1 : count; left > 0; left--) {
@@ -182,6 +197,7 @@ final class SourcePull implements Supply {
     private void endPass() {
         // Passes that have all but stopped shrinking aren't worth waiting for: the writers are keeping up.
         isCaughtUp |= topicsOfPass < chunkTopics || topicsOfPass >= topicsOfLastPass - topicsOfLastPass / 8;
+        lastPassNanos = answeredAtNanos - passBeganAtNanos;
         topicsOfLastPass = topicsOfPass;
         since = earliestStampOfPass;
     }

@@ -47,6 +47,11 @@ final class Pursuit {
         return isClose && isInTouch(nowNanos);
     }
 
+    /** Hardly longer than the waits between the threads that a read passes through. */
+    boolean isQuick() {
+        return lastTookNanos < QUICK_NANOS / 2;
+    }
+
     boolean isInTouch(long nowNanos) {
         return nowNanos - succeededAtNanos < OUT_OF_TOUCH_NANOS;
     }

@@ -59,9 +59,11 @@ public final class ReplayCache {
      *
      * @param replay null while it is being read
      * @param bytes how much has been replayed
+     * @param isQuick whether the last read took only a moment
      * @param wakeAtNanos when to ask again, unless a read ends
      */
-    public record Followed(@Nullable Replay replay, long bytes, boolean isCaughtUp, long wakeAtNanos) {}
+    public record Followed(
+            @Nullable Replay replay, long bytes, boolean isCaughtUp, boolean isQuick, long wakeAtNanos) {}
 
     private final NodeEnvironment environment;
     private final Supplier<List<HashRange>> incoming;
@@ -244,6 +246,7 @@ public final class ReplayCache {
                 archive.reading ? null : archive.replay,
                 archive.replay.bytes(),
                 archive.pursuit.isCaughtUp(now),
+                archive.pursuit.isQuick(),
                 archive.reading ? Long.MAX_VALUE : dueAt);
     }
 

@@ -14,6 +14,7 @@ import io.cleave.server.log.builtin.read.CopyChooser.Source;
 import io.cleave.server.log.chain.Ledger;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -22,6 +23,19 @@ import org.junit.jupiter.api.Test;
 /** Nine nodes are dealt over three zones, and each one's port is its id. */
 class CopyChooserTest {
     private final Table table = nineNodes();
+
+    @Test
+    void aReplayReadsTheWritersOwnCopyOnlyIfNoOtherWillDo() {
+        CopyChooser chooser = new CopyChooser(3, () -> table);
+        Ledger ledger = Ledger.on(Ledger.id(1, 0, 0), List.of(0, 1, 2));
+        Set<CopyChooser.Source> asked = new HashSet<>();
+
+        for (int copy = 0; copy < 3; copy++) {
+            CopyChooser.Source next = Objects.requireNonNull(chooser.chooseForReplay(ledger, 0, asked, 0));
+            assertThat(next.peer.port() == 0).isEqualTo(copy == 2);
+            asked.add(next);
+        }
+    }
 
     @Test
     void aNodeReadsItsOwnCopyOrElseTheOneInItsZone() {
