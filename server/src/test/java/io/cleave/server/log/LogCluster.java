@@ -11,6 +11,7 @@ import io.cleave.core.table.Table;
 import io.cleave.server.config.Config;
 import io.cleave.server.log.builtin.BookieLogs;
 import io.cleave.server.log.builtin.bookie.BookieHost;
+import io.cleave.server.log.builtin.close.LogCloser;
 import io.cleave.server.log.builtin.objects.Bucket;
 import io.cleave.server.log.builtin.wire.AddLinks;
 import io.cleave.server.log.builtin.wire.Bookies;
@@ -266,6 +267,13 @@ public final class LogCluster implements AutoCloseable {
     /** What the status would say of the log's copies. */
     public List<String> copyProblems(WrittenLog log) {
         return CopyReport.of(chain(log).ledgers(), members.table()).problems();
+    }
+
+    /** A close waits for only two bookies. This also waits until the third has had what was written back, so that it can be deleted. */
+    void closeOnEveryBookie(WrittenLog log) {
+        Bookies bookies = newBookies();
+        new LogCloser(newChains(), members::table, bookies).close(log.id).join();
+        chain(log).holding(0).get(0).nodes().forEach(node -> storeCopy(node, log, 0, bookies));
     }
 
     /** As repair does. */

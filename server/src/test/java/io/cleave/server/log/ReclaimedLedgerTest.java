@@ -30,7 +30,7 @@ class ReclaimedLedgerTest {
     void thatIsFinalOnlyForALedgerFromBeforeTheRestoreOnceEveryNodeLacksIt(@TempDir Path folder) throws Exception {
         try (LogCluster cluster = new LogCluster(folder, 3)) {
             WrittenLog log = cluster.write(0).save(10);
-            cluster.newLogs().close(log.id).join();
+            cluster.closeOnEveryBookie(log);
             long ledger = cluster.chain(log).holding(0).get(0).id();
             cluster.addNodes(1);
             for (int node = 0; node < 3; node++) {
@@ -51,7 +51,7 @@ class ReclaimedLedgerTest {
             throws Exception {
         try (LogCluster cluster = new LogCluster(folder, 3)) {
             WrittenLog log = cluster.write(0).save(1);
-            cluster.newLogs().close(log.id).join();
+            cluster.closeOnEveryBookie(log);
             long ledger = cluster.chain(log).holding(0).get(0).id();
             cluster.addNodes(1);
             cluster.rememberTableOn(2);
@@ -91,7 +91,7 @@ class ReclaimedLedgerTest {
     void onlyAnAcceptanceAfterTheRestoreGivesItUp(@TempDir Path folder) throws Exception {
         try (LogCluster cluster = new LogCluster(folder, 3)) {
             WrittenLog log = cluster.write(0).save(10);
-            cluster.newLogs().close(log.id).join();
+            cluster.closeOnEveryBookie(log);
             for (int node = 0; node < 3; node++) {
                 cluster.bookie(node).bookie().delete(cluster.lastLedger(log).id());
                 cluster.members.rejoin(node);
@@ -171,7 +171,7 @@ class ReclaimedLedgerTest {
     void oneReplacedDiskHidesNoExpiry(@TempDir Path folder) throws Exception {
         try (LogCluster cluster = new LogCluster(folder, 3)) {
             WrittenLog log = cluster.write(0).save(10);
-            cluster.newLogs().close(log.id).join();
+            cluster.closeOnEveryBookie(log);
             for (int node = 0; node < 3; node++) {
                 cluster.bookie(node).bookie().delete(cluster.lastLedger(log).id());
             }
@@ -223,7 +223,7 @@ class ReclaimedLedgerTest {
 
     private static WrittenLog expiredEverywhere(LogCluster cluster) throws IOException {
         WrittenLog log = cluster.write(0).save(10);
-        cluster.newLogs().close(log.id).join();
+        cluster.closeOnEveryBookie(log);
         for (int node = 0; node < 3; node++) {
             cluster.restart(node);
             cluster.bookie(node).bookie().delete(cluster.lastLedger(log).id());
