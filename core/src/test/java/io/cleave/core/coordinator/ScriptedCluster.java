@@ -439,14 +439,12 @@ final class ScriptedCluster implements Clock {
         messagesSent++;
         if (to.port() < 0 || nodes.get(to.port()).silent) {
             return;
-        }
-        if (message instanceof LookAt lookAt) {
+        } else if (message instanceof LookAt lookAt) {
             nodes.get(to.port()).toldSlow = lookAt.slowNodes();
             nodes.get(to.port()).toldVersion = lookAt.version();
             nodes.get(to.port()).toldTimeoutMs = lookAt.nodeTimeoutMs();
         } else if (message instanceof Gossip.Commits sent) {
-            nodes.get(to.port()).toldVersion =
-                    sent.commits().get(sent.commits().size() - 1).version();
+            sent.commits().forEach(commit -> nodes.get(to.port()).toldVersion = commit.version());
         } else if (message instanceof Control.Suspected warning) {
             nodes.get(to.port()).warnedOf = warning.ranges();
             nodes.get(to.port()).warnings++;

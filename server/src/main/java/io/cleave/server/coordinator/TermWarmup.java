@@ -6,7 +6,6 @@ import io.cleave.core.table.Commit;
 import io.cleave.core.table.Table;
 import io.cleave.server.context.ProcessContext;
 import io.cleave.server.log.CoordinatorLogs;
-import io.cleave.server.log.builtin.close.CloseWarmup;
 import io.cleave.server.store.Lease;
 import io.cleave.server.store.TableReader;
 import java.time.Duration;
@@ -49,7 +48,7 @@ final class TermWarmup {
             new TableReader(process.store()).load();
             new Term(process, lease, table).close();
             logs.knownDurable(table.partitions().get(0).owner().logId())
-                    .thenCompose(durable -> CloseWarmup.play(table))
+                    .thenCompose(durable -> logs.rehearseClose())
                     .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                     .join();
         } catch (RuntimeException e) {

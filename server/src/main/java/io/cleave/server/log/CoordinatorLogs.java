@@ -30,6 +30,11 @@ public interface CoordinatorLogs extends LogEnds, AutoCloseable {
         return CompletableFuture.completedFuture(List.of());
     }
 
+    /** Loads the code that closes a log, and changes nothing. */
+    default CompletableFuture<?> rehearseClose() {
+        return CompletableFuture.completedFuture(null);
+    }
+
     @Override
     void close();
 }

@@ -26,6 +26,7 @@ import io.cleave.server.log.CoordinatorLogs;
 import io.cleave.server.log.LedgerExtent;
 import io.cleave.server.log.builtin.bookie.BookieHost;
 import io.cleave.server.log.builtin.bookie.LocalBookie;
+import io.cleave.server.log.builtin.close.CloseWarmup;
 import io.cleave.server.log.builtin.close.LogCloser;
 import io.cleave.server.log.builtin.objects.Bucket;
 import io.cleave.server.log.builtin.pace.Deadline;
@@ -174,6 +175,11 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
             }
             return end;
         });
+    }
+
+    @Override
+    public CompletableFuture<?> rehearseClose() {
+        return CloseWarmup.play(tables.get());
     }
 
     @Override
