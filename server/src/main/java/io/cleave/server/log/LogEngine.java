@@ -7,6 +7,7 @@ import io.cleave.server.log.bookkeeper.BookKeeperEngine;
 import io.cleave.server.log.builtin.BuiltinEngine;
 import io.cleave.server.log.chain.BackedUpChains;
 import io.cleave.server.log.chain.ChainStore;
+import io.cleave.server.log.chain.KnownLedgers;
 import io.cleave.server.peer.ClusterIdentity;
 import io.cleave.server.store.Backup;
 import io.cleave.server.store.BackupFile;
@@ -16,8 +17,7 @@ import io.cleave.server.util.ConfigException;
 import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.LongPredicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -62,19 +62,10 @@ public interface LogEngine extends AutoCloseable {
         return BackedUpChains.replaysOf(backup);
     }
 
-    /** Blocks to ask a store, which needn't be trusted yet, whether a ledger ever joined a log there. */
-    static LongPredicate ledgersIn(StoreSession store) {
-        List<Long> listed = new CopyOnWriteArrayList<>();
-        return ledgerId -> {
-            ChainStore chains = ChainStore.ofUncheckedStore(store);
-            if (!listed.isEmpty() && chains.knowsLedger(ledgerId, listed).join()) {
-                return true;
-            }
-            List<Long> now = chains.logIds().join();
-            listed.clear();
-            listed.addAll(now);
-            return chains.knowsLedger(ledgerId, now).join();
-        };
+    /** Blocks to ask a store, which needn't be trusted yet, for the first of some ledgers that never joined a log there. */
+    static Function<List<Long>, Optional<Long>> ledgersIn(StoreSession store) {
+        KnownLedgers known = new KnownLedgers();
+        return ledgerIds -> known.firstUnknown(ChainStore.ofUncheckedStore(store), ledgerIds);
     }
 
     /**

@@ -129,6 +129,11 @@ public record Layout(String root) {
                 .anyMatch(top -> (path + "/").startsWith(top + "/"));
     }
 
+    /** Says how far the chains had got. It lies under the table, so that no backup holds it and each restore removes it. */
+    public String ledgerRegister() {
+        return table() + "/ledger-register";
+    }
+
     String commits() {
         return table() + "/commits";
     }

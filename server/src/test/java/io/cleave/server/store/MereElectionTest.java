@@ -79,7 +79,12 @@ class MereElectionTest {
         await().until(session::isConnected);
         MarkFile marks = new MarkFile(data);
         StoreVerifier verifier = new StoreVerifier(
-                config, session, marks, () -> "cluster", ledger -> true, new OwnLedgers(Optional::empty, List::of));
+                config,
+                session,
+                marks,
+                () -> "cluster",
+                ledgers -> Optional.empty(),
+                new OwnLedgers(Optional::empty, List::of));
         verifier.remember(new TableReader(session).load().orElseThrow());
         return new Process(session, marks, verifier.start());
     }

@@ -299,6 +299,11 @@ class NewEpochTest {
 
     private static StoreVerifier verifier(Config config, StoreSession session, MarkFile marks, String clusterId) {
         return new StoreVerifier(
-                config, session, marks, () -> clusterId, ledger -> true, new OwnLedgers(Optional::empty, List::of));
+                config,
+                session,
+                marks,
+                () -> clusterId,
+                ledgers -> Optional.empty(),
+                new OwnLedgers(Optional::empty, List::of));
     }
 }

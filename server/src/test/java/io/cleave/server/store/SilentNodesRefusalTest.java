@@ -263,7 +263,7 @@ class SilentNodesRefusalTest {
                         keep(new StoreSession(config, () -> clusterId)),
                         keep(new MarkFile(data)),
                         () -> clusterId,
-                        ledger -> true,
+                        ledgers -> Optional.empty(),
                         new OwnLedgers(Optional::empty, List::of))
                 .start());
     }

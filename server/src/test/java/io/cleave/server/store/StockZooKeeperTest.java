@@ -153,7 +153,12 @@ class StockZooKeeperTest {
                 "data.dir",
                 folder.resolve("node").toString()));
         return new StoreVerifier(
-                config, session, marks, () -> "cluster", ledger -> true, new OwnLedgers(Optional::empty, List::of));
+                config,
+                session,
+                marks,
+                () -> "cluster",
+                ledgers -> Optional.empty(),
+                new OwnLedgers(Optional::empty, List::of));
     }
 
     /** While the holder runs, a backup that was read at the given server is refused. */

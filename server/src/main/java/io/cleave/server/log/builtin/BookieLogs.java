@@ -103,6 +103,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     private volatile @Nullable Repairer repairer;
     private volatile @Nullable DiskShedder shedder;
     private volatile @Nullable RetentionWorker retentionWorker;
+    private volatile Scheduler.Task registering = () -> {};
     private volatile @Nullable DiskMonitor diskMonitor;
     private volatile @Nullable Scrubber scrubber;
     private volatile Scheduler.Task damageReporter = () -> {};
@@ -342,6 +343,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
                 tables, monitor::usage, expirer, new DiskSweeper(node, chains, bookie, losses, scheduler), scheduler);
         started.start();
         retentionWorker = started;
+        registering = chains.register().keepUp(node, tables);
     }
 
     @Override
@@ -448,6 +450,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
         objects.close();
         Optional.ofNullable(diskMonitor).ifPresent(DiskMonitor::close);
         Optional.ofNullable(retentionWorker).ifPresent(RetentionWorker::close);
+        registering.stop();
         Optional.ofNullable(shedder).ifPresent(DiskShedder::close);
         damageReporter.stop();
         Optional.ofNullable(scrubber).ifPresent(Scrubber::close);

@@ -16,7 +16,29 @@ final class ChainFormats {
             ChainFormats::toProto,
             ChainFormats::fromProto);
 
+    static final Format<JoinedLedgers> JOINED_LEDGERS = Format.of(
+            "the register of ledgers",
+            ChainProto.JoinedLedgers.parser(),
+            ChainFormats::toProto,
+            ChainFormats::fromProto);
+
     private ChainFormats() {}
+
+    private static ChainProto.JoinedLedgers toProto(JoinedLedgers joined) {
+        return ChainProto.JoinedLedgers.newBuilder()
+                .addAllLogs(map(
+                        joined.logs(),
+                        log -> ChainProto.JoinedThrough.newBuilder()
+                                .setLogId(log.logId())
+                                .setLedgerId(log.ledgerId())
+                                .build()))
+                .build();
+    }
+
+    private static JoinedLedgers fromProto(ChainProto.JoinedLedgers proto) {
+        return new JoinedLedgers(
+                map(proto.getLogsList(), log -> new JoinedLedgers.Through(log.getLogId(), log.getLedgerId())));
+    }
 
     private static ChainProto.Chain toProto(Chain chain) {
         return ChainProto.Chain.newBuilder()

@@ -106,6 +106,17 @@ public final class ChainStore {
         return borrowed;
     }
 
+    public LedgerRegister register() {
+        return new LedgerRegister(this, store, scheduler);
+    }
+
+    /** By the store alone, and never by what is remembered of it. */
+    CompletableFuture<Long> lastLedgerInStore(long logId) {
+        return get(path(logId), ChainStore::decode)
+                .thenApply(found ->
+                        found.map(Stored::chain).orElse(Chain.UNWRITTEN).lastLedgerId());
+    }
+
     /** Empty unless it has been read or written. */
     Optional<Stored> stored(long logId) {
         return Optional.ofNullable(newest.get(logId)).filter(stored -> stored.version() != ABSENT);
@@ -437,7 +448,7 @@ public final class ChainStore {
         return folder + "/" + logId;
     }
 
-    private <T> CompletableFuture<T> timed(CompletableFuture<T> call) {
+    <T> CompletableFuture<T> timed(CompletableFuture<T> call) {
         return scheduler.withTimeout(call, TIMEOUT_MILLIS);
     }
 }

@@ -22,7 +22,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.LongPredicate;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.zookeeper.Watcher;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +33,7 @@ final class StoreCheck {
     private final StoreSession session;
     private final MarkFile markFile;
     private final SettingsFile settings;
-    private final LongPredicate knowsLedger;
+    private final Function<List<Long>, Optional<Long>> firstUnknownLedger;
     private final OwnLedgers ownLedgers;
     private final Watcher onChange;
     private @Nullable Witnesses witnesses;
@@ -46,14 +46,14 @@ final class StoreCheck {
             StoreSession session,
             MarkFile markFile,
             SettingsFile settings,
-            LongPredicate knowsLedger,
+            Function<List<Long>, Optional<Long>> firstUnknownLedger,
             OwnLedgers ownLedgers,
             Watcher onChange) {
         this.config = config;
         this.session = session;
         this.markFile = markFile;
         this.settings = settings;
-        this.knowsLedger = knowsLedger;
+        this.firstUnknownLedger = firstUnknownLedger;
         this.ownLedgers = ownLedgers;
         this.onChange = onChange;
     }
@@ -155,9 +155,9 @@ final class StoreCheck {
         TableMark.History history = new TableReader(session).history(record.tableEpoch());
         return marks.missingFrom(history)
                 .or(() -> marks.usedAgainBy(record.tableEpoch(), record.epochBeganAt()))
-                .or(() -> Stream.concat(marks.ledgersIn(record.tableEpoch()).stream(), ofThisEpoch)
-                        .filter(ledger -> !knowsLedger.test(ledger))
-                        .findFirst()
+                .or(() -> firstUnknownLedger
+                        .apply(Stream.concat(marks.ledgersIn(record.tableEpoch()).stream(), ofThisEpoch)
+                                .toList())
                         .map(ledger -> "it doesn't know ledger " + ledger + ", but records were written to it"));
     }
 

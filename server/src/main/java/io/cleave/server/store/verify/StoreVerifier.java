@@ -26,7 +26,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongPredicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.zookeeper.Watcher;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +54,7 @@ public final class StoreVerifier implements AutoCloseable {
     private final MarkFile markFile;
     private final SettingsFile settings;
     private final Supplier<String> clusterId;
-    private final LongPredicate knowsLedger;
+    private final Function<List<Long>, Optional<Long>> firstUnknownLedger;
     private final OwnLedgers ownLedgers;
     private final int node;
     private final Semaphore wake = new Semaphore(0);
@@ -81,20 +81,20 @@ public final class StoreVerifier implements AutoCloseable {
     private long askMembersAtNanos;
 
     /**
-     * @param knowsLedger asks the store, without waiting for it to be trusted
+     * @param firstUnknownLedger asks the store, without waiting for it to be trusted
      */
     public StoreVerifier(
             Config config,
             StoreSession session,
             MarkFile markFile,
             Supplier<String> clusterId,
-            LongPredicate knowsLedger,
+            Function<List<Long>, Optional<Long>> firstUnknownLedger,
             OwnLedgers ownLedgers) {
         this.config = config;
         this.session = session;
         this.markFile = markFile;
         this.clusterId = clusterId;
-        this.knowsLedger = knowsLedger;
+        this.firstUnknownLedger = firstUnknownLedger;
         this.ownLedgers = ownLedgers;
         settings = new SettingsFile(config.dataDir());
         trust = session.trust();
@@ -305,7 +305,7 @@ public final class StoreVerifier implements AutoCloseable {
     private StoreCheck checkOfThisConnection() {
         long connection = session.connections();
         if (check == null || connection != checkedConnection) {
-            check = new StoreCheck(config, session, markFile, settings, knowsLedger, ownLedgers, onChange);
+            check = new StoreCheck(config, session, markFile, settings, firstUnknownLedger, ownLedgers, onChange);
             checkedConnection = connection;
             confirmed = false;
             connectedAtNanos = System.nanoTime();
