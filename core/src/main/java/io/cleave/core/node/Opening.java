@@ -14,8 +14,15 @@ public final class Opening {
     static final Duration TO_JOIN = Duration.ofSeconds(8);
     static final Duration TO_SERVE = Duration.ofSeconds(20);
 
+    /** About as long as clients take to hand in what they have gathered during a full restart. */
+    static final Duration FOR_A_BACKLOG = Duration.ofSeconds(40);
+
+    private static final int MANY_FAILOVERS = 10;
+
     private final Clock clock;
     private final long startedAtNanos;
+    private long firstFence;
+    private boolean othersRestartToo;
 
     public Opening(Clock clock) {
         this.clock = clock;
@@ -27,10 +34,18 @@ public final class Opening {
     }
 
     boolean isDue(Optional<Incarnation> joinedAs, boolean serves, Table table) {
+        long fence = table.leader().fence();
+        firstFence = firstFence == 0 ? fence : firstFence;
+        othersRestartToo |= fence > firstFence || table.evicted().size() >= MANY_FAILOVERS;
         Duration limit = joinedAs.isEmpty() ? TO_JOIN : TO_SERVE;
         return clock.nanos() - startedAtNanos >= limit.toNanos()
                 || serves
                 || joinedAs.filter(self -> expectsNothing(self, table)).isPresent();
+    }
+
+    /** For how long after the opening a node should put off work that can wait. The machine is idle just before a backlog arrives. */
+    public Duration hush() {
+        return othersRestartToo ? FOR_A_BACKLOG : Duration.ZERO;
     }
 
     private static boolean expectsNothing(Incarnation self, Table table) {

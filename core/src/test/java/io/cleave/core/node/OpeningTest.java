@@ -54,6 +54,20 @@ class OpeningTest implements Clock {
     }
 
     @Test
+    void itPutsOffWhatCanWaitOnlyIfManyOthersRestartToo() {
+        commit(admission(PRESENT));
+        opening.isDue(Optional.of(PRESENT), false, table);
+        assertThat(opening.hush()).isZero();
+
+        for (int node = 1; node < 10; node++) {
+            commit(admission(new Incarnation(node, table.version() + 1)));
+            commit(admission(new Incarnation(node, table.version() + 1)));
+        }
+        opening.isDue(Optional.of(PRESENT), false, table);
+        assertThat(opening.hush()).isEqualTo(Opening.FOR_A_BACKLOG);
+    }
+
+    @Test
     void aNodeThatIsStuckOpensAllTheSame() {
         nanos = Opening.TO_JOIN.toNanos();
         assertThat(opening.isDue(Optional.empty(), false, table)).isTrue();

@@ -90,6 +90,10 @@ public final class NodeRole implements Monitored, AutoCloseable {
     private final MachineCpu machineCpu = new MachineCpu();
     private final IntervalLimiter machineSamples = new IntervalLimiter(Duration.ofSeconds(3));
     private final Opening opening = new Opening(SystemClock.INSTANCE);
+
+    /** Known once the node lets clients in. */
+    private final CompletableFuture<Duration> hush;
+
     private final boolean measuresMachine;
     private Runnable witnessQuestion = () -> {};
     private boolean isOpen;
@@ -104,6 +108,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
         warmupReadsLeft = !config.flag(Setting.SMALL);
         // No client waits for a node that has never been in a cluster.
         isOpen = process.identity().wasNew();
+        hush = isOpen ? CompletableFuture.completedFuture(Duration.ZERO) : new CompletableFuture<>();
         measuresMachine = !isOnLoopback(config);
         AppendGate gate = new AppendGate();
         thread = new NodeThread(config.duration(Setting.LOG_LINGER), gate);
@@ -194,7 +199,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
         process.peers().on(Directory.LogNote.class, (from, sent) -> role.witness.keep(sent.note()));
         role.witness.start(role::acknowledged);
         if (!process.config().flag(Setting.SMALL) && Runtime.getRuntime().maxMemory() >= MIN_HEAP_FOR_WARMUP) {
-            Thread warmup = new Thread(NodeRole::warmUp, "node-warmup");
+            Thread warmup = new Thread(role::warmUp, "node-warmup");
             warmup.setDaemon(true);
             warmup.start();
         }
@@ -202,8 +207,9 @@ public final class NodeRole implements Monitored, AutoCloseable {
     }
 
     /** It takes seconds of CPU, which a machine whose nodes are all working off an outage's backlog doesn't have. */
-    private static void warmUp() {
+    private void warmUp() {
         try {
+            Thread.sleep(hush.join().toMillis());
             new MachineCpu().awaitSpare(MAX_WARMUP_DELAY);
             Invariant.check(JitWarmup.play(), "the warm-up's split lost an append");
         } catch (InterruptedException closing) {
@@ -336,6 +342,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
         if (!isOpen && opening.isDue(node)) {
             isOpen = true;
             front.open();
+            hush.complete(opening.hush());
         }
         logs.checkHealth();
         monitor.afterTick();
