@@ -2,6 +2,11 @@
 
 This file gets a table for the main job at full size before each round of speed work, and after each big change. The newest comes first.
 
+## Without the relay's hop, and with one owner on each machine
+
+**The question.** Hot partitions are now divided until they need no relay, and seven of a machine's eight nodes can stand by. What does each do to the worst second, the servers' cores and the restart?
+Six machines can't say, since two slow ones are then a third of the cluster.
+
 ## With a budget of moves, and a client that keeps its relay
 
 **The question.** Machines are now ranked by their measured waits, followers lie on different machines, moves off slow ones have a budget, and a client whose nodes are all late keeps its relay. Does a starved load machine still cost seconds, and are the seconds after the split under 100 ms?
