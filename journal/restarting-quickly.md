@@ -41,4 +41,40 @@ is the warming of code that must happen anyway. Higher thresholds and no optimis
 A JVM takes 5 to 6 s to start when eight share the machine, and half of the nodes serve after 9. The backlog then drains at only two to three times the usual rate, since the code is cold and each node has a thousand connections to accept.
 Even without the optimising compiler the longest wait was 24 s. One node to a machine would do an eighth of that work.
 
-The start's check of every writer's chain, a cache of classes, and a clean restart while a zone is down haven't been worked on.
+## Fewer owners
+
+These ran once each on another six machines, of which the hosts withheld 9 to 12 cores, two machines losing 30 to 40%. The first two are 3585f3f. Each kept every promise.
+
+| `restart-48.yaml` | the last partition is adopted after, s | the longest wait, s | `recovery_s` | the servers' cores | of those, the compilers' |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| 48 nodes | 16.3 | 30.3 | 36.7 | 30.2 | 10.2 |
+| **the same load on 6 nodes** | 7.3 | 9.7 | **7.9** | 11.4 | 3.4 |
+| 48 nodes, with the ring dealt out to 6 | 14.5 | 27.8 | 32.7 | 25.4 | 8.9 |
+
+**One process to a machine meets the target, and idle processes spoil that.** We had expected the third run to lie near the second. But 24 s after its start, a node that owned nothing had used 10 s of CPU, half of it in the compilers.
+Each rehearses a split once its machine has been idle for a second, and in a full restart that second comes just before the backlog. So the rehearsal now waits for 40 s if others restart too (`Opening.hush`).
+The third run also made 214 moves, since among six machines the slow ones are emptied within seconds. Its placement is kept as `patches/reserves-by-retiring.patch`.
+
+## A cache of classes
+
+One node was started again and again beside an idle store, on a busy machine, with Java 17 and `one-core.options`. By the time it had joined and idled for 20 s, it had used 3.4, 4.1 and 4.0 s of user time.
+With an archive of the 5,351 classes that it loads, that was 2.5 and 2.7 s. The archive has 49 MB, and takes 7 s to write.
+
+**It doesn't ship.** It would save a little over a second of about 30. Java 17 can't make the archive by itself, so the launcher would need a list of classes, a writable folder and a step after each upgrade.
+Touching the heap beforehand took 0.2 s of system time in some of those starts, and 2.4 to 3.3 s in others, when the host had to supply the pages.
+
+## The check of the store
+
+A starting node asks the store about the newest ledger of each writer on its disk, and used to read that writer's whole chain for it. [By arithmetic](bugs/older-store-passes-weaker-checks.md) that is 43 GB among 1,000 nodes with a month's records.
+
+| option | why not |
+| --- | --- |
+| pipelining the reads | The bytes stay the same. |
+| an entry for each writer, replaced whenever a ledger joins | Every roll would write twice more, and entries that a crash leaves would need sweeping. |
+| the node remembers what it has checked | It would have to know that a mark of the table came after the ledger's joining, and a bookie sees no order between those. |
+
+**Nearly all of those ledgers are days old,** so an old summary answers for them. From level 9 on, the first live node writes one every hour (`LedgerRegister`), and a starting node reads only the chains of ledgers that are newer.
+The register can only say yes. It must never say so of a ledger that the store has lost, although the store may go back between any two calls. So it lists only what was read both before and after a write of its own.
+
+`LedgerRegisterTest` gives 1,000 writers 200 ledgers each, and a node then reads under a hundredth of the bytes. It also takes the store back before each call of a renewal.
+**That is a count against a store in memory. `thousand-light` has never run with a month's chains.**

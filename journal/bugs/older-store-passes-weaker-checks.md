@@ -10,7 +10,7 @@ two of five nodes could confirm a store of which three knew better. Two simulati
 **Fix.** A node checks every writer's newest ledger again. A drained node counts until the table has seen it stop. Just after a complete backup, exactly half of the nodes are enough if they are most of the undrained ones,
 so a move from three old machines to three new ones still needs none of the old.
 
-**Cost.** A starting node reads a chain for each writer on its disk. By arithmetic that is about 43 GB from the store for a full restart of 1,000 nodes with a month's records. It wasn't run.
+**Cost.** A starting node reads a chain for each writer on its disk. By arithmetic that is about 43 GB from the store for a full restart of 1,000 nodes with a month's records. It wasn't run. [A register](../restarting-quickly.md#the-check-of-the-store) now spares most of those reads.
 If most nodes were drained, and ran until the coordinators had stopped, the next start waits for some of them or for stand-ins.
 
 **Tests.** `RecentLedgersTest` and `WitnessQuorumTest.drainedNodesCount…`. `RollbackSimulationTest` and `SecondStoreSimulationTest` count drained nodes again.
