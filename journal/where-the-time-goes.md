@@ -7,6 +7,36 @@ This file gets a table for the main job at full size before each round of speed 
 **The question.** Hot partitions are now divided until they need no relay, and seven of a machine's eight nodes can stand by. What does each do to the worst second, the servers' cores and the restart?
 Six machines can't say, since two slow ones are then a third of the cluster.
 
+One trial build, a merge of the work in progress on 3585f3f, ran three times on one calm set of machines, on 2027-01-10. The hosts withheld 44 to 50 of the 548 cores, and a bare round trip took 3.3 to 4.0 ms, or over 9 to 11 ms a tenth of the time.
+Each run kept every promise. **The runs with one owner didn't have the default settings:** `relay.above` was 25,000, `node.hot.above` and `node.follow.above` were 12,000, and `log.linger` was 5 ms where the lab sets 20.
+
+| `kestrel.yaml` | limit | one owner to a machine | all eight own |
+| --- | ---: | ---: | ---: |
+| **worst second's p99 in the window, ms** | the target is 100 | **52** | **272** |
+| the same in the whole run, ms | | 85 | 819 |
+| hot appends: typical, and the mean of the slowest 1%, ms | 7 to 8.5 | 11 and 55 | 13 and 186 |
+| other appends | 7 to 8.5 | 9 and 83 | 17 and 140 |
+| the longest wait, s | the target is 1 | 0.43 | 1.27 |
+| the servers' cores | 19 | 62 | 100 |
+| healthy nodes evicted | 0 | 0 | 0 |
+
+No hot append went through a relay in either run. With eight owners the bad seconds were those in which a piece's machine turned slow. With one, the slow appends came from slow load machines.
+
+**The lab asked for too small a split.** Its first load machine judged the hot range's pieces by its own appends, which include the busiest topic's. So it chose the piece with that topic, which had 3,000 appends a second where others had 12,000.
+That also explains a `largest_child_share` of 0.71 and 0.63. The earlier runs below in which Cleave had divided the range had the same bias. The lab now asks the lease holder (`ReportedHeat`).
+
+`kestrel-four-failures.yaml` with one owner had a `recovery_s` of **17.3**, and a longest wait of 20 s. The frozen machine's nodes were evicted after 0.92 s, since the raised setting denied its owner the short timeout.
+Their heirs were named 0.16 s later and served after another 0.22, and the longest wait was 1.5 s.
+
+| seconds from the processes' start until a node has | half | 90% | the last |
+| --- | ---: | ---: | ---: |
+| started | 4.2 | 6.2 | 10.2 |
+| joined | 7.7 | 7.9 | 11.3 |
+| replayed its log | 9.3 | 9.9 | 12.1 |
+| begun to serve, of the 50 owners | 10.0 | 10.1 | 15.7 |
+
+The store had a leader after 3.9 s, and the lease was taken after 6.4, once half of the nodes had checked the store. Until then, eight or nine starting JVMs kept each machine's cores busy. Most owners worked off their backlog in three seconds. The last were on slow machines.
+
 ## With a budget of moves, and a client that keeps its relay
 
 **The question.** Machines are now ranked by their measured waits, followers lie on different machines, moves off slow ones have a budget, and a client whose nodes are all late keeps its relay. Does a starved load machine still cost seconds, and are the seconds after the split under 100 ms?
