@@ -188,7 +188,10 @@ public final class PartRun {
         Load own = Load.connect(
                 workload, share, awaitDealt(stage), stage.cluster().endpointsFor(workload.traffic()), historyFolder());
         load = own;
-        operator.watch(terms.fleet().loadParts() > 1 ? new ReportedHeat(own.heat(), stage.cluster().admin()::partitions) : own.heat());
+        operator.watch(
+                terms.fleet().loadParts() > 1
+                        ? new ReportedHeat(own.heat(), stage.cluster().admin()::partitions)
+                        : own.heat());
         try {
             send(own, stage);
         } finally {
