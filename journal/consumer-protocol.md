@@ -69,9 +69,3 @@ It ran both clients on real processes through 14 faults, 3 full restarts and 181
 - A group that never stays for 4 s still keeps a dead member, and one that never stays for 15 s keeps an offer to a member that has unsubscribed.
 - A list for a pattern is a scan by every owner. A node makes one at a time and rests as long as it took, but no quota counts it, since a pause would hold up heartbeats.
 - The limit of 25,000 topics is calculated; a test has assigned 30,000 without offsets.
-
-## Waiting to be merged
-
-[A patch](patches/orchestrator.patch) has what an orchestrator needs: settings from the environment, ids from a host's ordinal, founding with one command line, and a readiness for rolling restarts.
-It also fences a retry from a transaction that has ended. Its own test passed three times on an earlier build, but it hasn't had the whole build or an independent test.
-In its messages, put `kubernetes.md` back in place of `PAGE`.

@@ -1,6 +1,6 @@
 # Java's producer keeps repeating a batch of a transaction that has timed out
 
-Status: open.
+Status: fixed.
 
 **Found by** independent testing on f905b61c2, with `lab/episodes.sh transactions 150 4 ballast,sluggish,heirs,heirs,heirs-restart,faults`. It showed in one run of two.
 
@@ -9,6 +9,6 @@ Status: open.
 **Cause.** The batch was stored, its answer was lost, and the coordinator aborted the transaction. [`ReusedSequences`](aborted-numbers-tear-the-next-transaction.md) refuses a retry whose batch isn't in the open transaction.
 That error was chosen for librdkafka. Java takes it for a passing one, since the answer names no start of the log.
 
-**A fix.** In the new protocol each transaction has its own epoch, so such a retry can be told that it is fenced.
+**The fix.** In the new protocol each transaction has its own epoch, so such a retry is told that it is fenced.
 
-**Test.** `ParticipantRulesTest.aRetryFromATransactionThatHasTimedOutIsFenced` is expected to fail.
+**Test.** `ParticipantRulesTest.aRetryFromATransactionThatHasTimedOutIsFenced`.

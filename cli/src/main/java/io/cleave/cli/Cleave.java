@@ -10,6 +10,7 @@ import io.cleave.cli.cluster.TopCommand;
 import io.cleave.cli.group.GroupCommands;
 import io.cleave.cli.machine.CommandStart;
 import io.cleave.cli.machine.ForkCommand;
+import io.cleave.cli.machine.FoundCommand;
 import io.cleave.cli.machine.GatewayCommand;
 import io.cleave.cli.machine.KeysCommands;
 import io.cleave.cli.machine.ServerCommand;
@@ -60,6 +61,7 @@ import picocli.CommandLine.ScopeType;
             TokenCommands.class,
             TableCommands.class,
             ForkCommand.class,
+            FoundCommand.class,
             ServerCommand.class,
             GatewayCommand.class
         })

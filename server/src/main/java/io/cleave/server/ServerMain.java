@@ -57,11 +57,12 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One process of a cluster, with the roles that its configuration gives it: {@code ServerMain FILE [FLAGS]}. */
+/** One process of a cluster, with the roles that its configuration gives it: {@code ServerMain [FILE] [FLAGS]}. */
 public final class ServerMain {
     private static final Logger LOG = LoggerFactory.getLogger(ServerMain.class);
 
@@ -83,20 +84,24 @@ public final class ServerMain {
     /** Runs until the process is told to stop. {@code --found} is for the first start of a new cluster's store. */
     public static void main(String[] args) throws InterruptedException {
         JvmDefaults.apply();
-        List<String> flags = List.of(args).subList(Math.min(1, args.length), args.length);
-        if (args.length == 0 || !Set.of("--found", "--insecure").containsAll(flags)) {
-            System.err.println("usage: ServerMain FILE [--found] [--insecure]");
+        Optional<Path> file = Stream.of(args)
+                .findFirst()
+                .filter(first -> !first.startsWith("--"))
+                .map(Path::of);
+        List<String> flags = List.of(args).subList(file.isPresent() ? 1 : 0, args.length);
+        if (!Set.of("--found", "--insecure").containsAll(flags)) {
+            System.err.println("usage: ServerMain [FILE] [--found] [--insecure]");
             System.exit(FailStop.BAD_CONFIGURATION);
         }
         ServerMain server = new ServerMain();
         server.failStop.guardProcess();
         Runtime.getRuntime().addShutdownHook(new Thread(server::stopPromptly, "shutdown"));
-        new Thread(server.failStop, () -> server.run(Path.of(args[0]), flags), "server").start();
+        new Thread(server.failStop, () -> server.run(file, flags), "server").start();
         Thread.currentThread().join();
     }
 
-    private void run(Path configFile, List<String> flags) {
-        Config config = Config.read(configFile);
+    private void run(Optional<Path> configFile, List<String> flags) {
+        Config config = Config.read(configFile, System.getenv());
         checkExposure(config, flags.contains("--insecure"));
         start(config, flags.contains("--found"));
         SoftHeapLimit softLimit = new SoftHeapLimit();
@@ -138,7 +143,9 @@ public final class ServerMain {
         AuditLog audit = keep(AuditFiles.open(config.dataDir().resolve("audit")));
         ProcessMonitor monitor = startMonitoring(config, audit);
         if (roles.contains(Role.STORE)) {
-            monitor.started(nameOf(Role.STORE), keep(EmbeddedStore.start(config, founding)));
+            EmbeddedStore member = keep(EmbeddedStore.start(config, founding));
+            monitor.started(nameOf(Role.STORE), member);
+            monitor.foundsBy(() -> found(member, identity));
         }
         if (roles.equals(Set.of(Role.STORE)) && config.keys().isPresent()) {
             StoreSession store = keep(new StoreSession(config));
@@ -147,6 +154,7 @@ public final class ServerMain {
         if (roles.contains(Role.NODE) || roles.contains(Role.COORDINATOR)) {
             ProcessContext process = connect(config, identity, audit);
             tables = process.tables()::forLogins;
+            monitor.rejoinsBy(new Rejoin(process.tables()::current, config.keys())::obstacles);
             monitor.add(samples -> {
                 samples.add(Metric.STORE_CONNECTED, process.store().isConnected());
                 samples.add(
@@ -176,6 +184,18 @@ public final class ServerMain {
         }
         folders.rolesHaveStarted();
         LOG.info("started as {} in {}, with the seed {}", new TreeSet<>(roles), config.dataDir(), RunSeed.VALUE);
+    }
+
+    /** Returns why the member isn't serving yet. */
+    private static Optional<String> found(EmbeddedStore member, ClusterIdentity identity) {
+        String cluster = identity.clusterId();
+        if (!cluster.isEmpty()) {
+            return member.readinessProblem()
+                    .map(problem -> "it founds nothing, since its data.dir is of cluster %s, and %s"
+                            .formatted(cluster, problem));
+        }
+        member.mayFound();
+        return member.readinessProblem();
     }
 
     /** Before the roles, so that a probe can tell a long start from a dead process. */

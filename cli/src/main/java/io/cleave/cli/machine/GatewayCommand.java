@@ -10,7 +10,6 @@ import io.cleave.server.security.Keys;
 import io.cleave.server.util.ConfigException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +89,7 @@ public final class GatewayCommand implements Callable<Integer> {
                         address(advertise == null ? listen : advertise),
                         Optional.ofNullable(securityDir).map(Keys::new),
                         Limits.ofThisMachine(small),
-                        identities == null ? new Config(Map.of()) : Config.read(identities)),
+                        Config.readIdentities(Optional.ofNullable(identities), System.getenv())),
                 metrics == null ? new Address(address(listen).host(), METRICS_PORT) : address(metrics),
                 insecure);
         return ExitCodes.OK;

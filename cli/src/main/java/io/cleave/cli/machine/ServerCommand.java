@@ -5,6 +5,7 @@ import io.cleave.server.ServerMain;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -13,8 +14,11 @@ import picocli.CommandLine.Option;
         description = "Runs one process of a cluster, with the roles that its configuration gives it.",
         footer = "%nExample:%n  cleave server --config /etc/cleave.properties")
 public final class ServerCommand implements Callable<Integer> {
-    @Option(names = "--config", required = true, paramLabel = "FILE", description = "A properties file.")
-    private String config;
+    @Option(
+            names = "--config",
+            paramLabel = "FILE",
+            description = "A properties file. Variables such as CLEAVE_CONF_NODE_ID override it, or take its place.")
+    private @Nullable String config;
 
     @Option(
             names = "--found",
@@ -29,7 +33,10 @@ public final class ServerCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
-        List<String> arguments = new ArrayList<>(List.of(config));
+        List<String> arguments = new ArrayList<>();
+        if (config != null) {
+            arguments.add(config);
+        }
         if (found) {
             arguments.add("--found");
         }

@@ -65,8 +65,12 @@ public final class Terminal {
     private @Nullable Path tokenFile;
 
     public AdminClient connect() {
+        return connectTo(endpoints);
+    }
+
+    public AdminClient connectTo(List<String> addresses) {
         try {
-            return new AdminClient(endpoints.stream().map(Address::parse).toList(), timeout(), credentials());
+            return new AdminClient(addresses.stream().map(Address::parse).toList(), timeout(), credentials());
         } catch (IllegalArgumentException e) {
             throw new ParameterException(spec.commandLine(), e.getMessage());
         }

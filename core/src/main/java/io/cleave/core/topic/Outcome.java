@@ -44,7 +44,7 @@ public enum Outcome {
     OUT_OF_SEQUENCE,
     /** Stored earlier, too long ago to know at which offset. A recent duplicate is {@link #OK}, with its offset. */
     OLD_DUPLICATE,
-    /** The producer has since written with a newer epoch. Nothing was stored. */
+    /** The producer has since written with a newer epoch, or its epoch has ended with its transaction. Nothing was stored. */
     STALE_PRODUCER,
     /** The topic may have forgotten this producer, so the batch could be a repeat. This attempt stored nothing. */
     UNKNOWN_PRODUCER,

@@ -10,7 +10,6 @@ import io.cleave.core.group.GroupError;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.group.GroupResponse;
 import io.cleave.core.group.OffsetKey;
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.protocol.Transacted;
 import io.cleave.core.ring.GroupIds;
@@ -169,9 +168,7 @@ class ParticipantRulesTest {
             s.await("the retry is answered", () -> !retry.isEmpty());
 
             assertThat(unheard).containsExactly(Outcome.OK);
-            assertThat(retry).doesNotContain(Outcome.OK);
-            KnownBug.stillShows(
-                    "timed-out-producer-spins", () -> assertThat(retry).containsExactly(Outcome.STALE_PRODUCER));
+            assertThat(retry).containsExactly(Outcome.STALE_PRODUCER);
         });
     }
 

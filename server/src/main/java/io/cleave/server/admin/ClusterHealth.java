@@ -1,10 +1,12 @@
 package io.cleave.server.admin;
 
 import io.cleave.core.coordinator.state.Overview;
+import io.cleave.server.admin.api.NodeView;
 import io.cleave.server.admin.api.StatusView;
 import io.cleave.server.health.ClusterSymptoms;
 import io.cleave.server.log.retention.CopyReport;
 import io.cleave.server.store.health.MemberHealth;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -41,11 +43,35 @@ record ClusterHealth(
         return status.healthy() ? status.withProblems(MemberHealth.problems(candidate.storeMembersAfresh())) : status;
     }
 
+    /** The problems that make it unsafe to stop another process. Any other may be what the restart is meant to mend. */
+    List<String> obstaclesToRestart(Candidate candidate) {
+        StatusView status = views.status();
+        List<String> obstacles = new ArrayList<>(confirmed ? copyProblems() : List.of(LeaseHolder.UNCOUNTED));
+        if (!status.serving()) {
+            obstacles.add("not every partition is served");
+        }
+        HealthDiagnosis.name(
+                "node",
+                status.nodes().stream()
+                        .filter(node -> node.live() ? !HealthDiagnosis.isHeard(node.silentMs()) : !node.draining())
+                        .map(NodeView::id)
+                        .toList(),
+                "down or silent",
+                obstacles);
+        storeObstacle.ifPresent(obstacles::add);
+        obstacles.addAll(MemberHealth.problems(obstacles.isEmpty() ? candidate.storeMembersAfresh() : storeMembers));
+        return obstacles;
+    }
+
+    private List<String> copyProblems() {
+        return copies.map(CopyReport::problems)
+                .orElse(List.of(confirmed ? LeaseHolder.STILL_COUNTING : LeaseHolder.UNCOUNTED));
+    }
+
     StatusView status() {
         StatusView status = views.status();
         return (confirmed ? status : status.unconfirmed())
-                .withProblems(copies.map(CopyReport::problems)
-                        .orElse(List.of(confirmed ? LeaseHolder.STILL_COUNTING : LeaseHolder.UNCOUNTED)))
+                .withProblems(copyProblems())
                 .withProblems(storeObstacle.stream().toList())
                 .withProblems(MemberHealth.problems(storeMembers))
                 .withProblems(HealthDiagnosis.ofSymptoms(symptoms))

@@ -43,6 +43,9 @@ public final class Routes implements HttpService {
         json(
                 "GET /v1/status",
                 call -> ClusterHealth.gather(candidate, leaseHolder).statusForOperator(candidate));
+        json(
+                "GET " + Http.OBSTACLES,
+                call -> ClusterHealth.gather(candidate, leaseHolder).obstaclesToRestart(candidate));
         json("GET /v1/basis", call -> leaseHolder.basis(call));
         json("GET /v1/partitions", call -> views().partitions(call));
         json(

@@ -1,6 +1,5 @@
 package io.cleave.server.config;
 
-import io.cleave.common.TextFile;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.EngineKind;
 import io.cleave.core.table.Incarnation;
@@ -8,8 +7,6 @@ import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Retention;
 import io.cleave.server.security.Keys;
 import io.cleave.server.util.ConfigException;
-import java.io.IOException;
-import java.io.StringReader;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,14 +16,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Properties;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** One process's settings, read from a properties file. */
+/** One process's settings, read from a properties file and the environment. */
 public final class Config {
     /** A node's work at each change of the table grows with its partitions. With more, a few nodes fail over too slowly. */
     private static final int MOST_INITIAL_PARTITIONS = 16_384;
@@ -61,19 +57,22 @@ public final class Config {
         logEngine();
     }
 
+    /** With what this process's environment adds. */
     public static Config read(Path file) {
-        Properties properties = new Properties();
-        try {
-            String text = TextFile.read(file);
-            if (text.contains("-----BEGIN ")) {
-                throw new ConfigException(file + " holds a key or a certificate, and no configuration");
-            }
-            properties.load(new StringReader(text));
-        } catch (IOException | IllegalArgumentException e) {
-            throw new ConfigException("can't read " + file + ": " + e);
-        }
-        return new Config(properties.stringPropertyNames().stream()
-                .collect(Collectors.toMap(key -> key, properties::getProperty)));
+        return read(Optional.of(file), System.getenv());
+    }
+
+    public static Config read(Optional<Path> file, Map<String, String> environment) {
+        ConfigSources sources = new ConfigSources(environment);
+        return new Config(sources.resolve(sources.gather(file)));
+    }
+
+    /** For a gateway, which may be given a server's settings. */
+    public static Config readIdentities(Optional<Path> file, Map<String, String> environment) {
+        ConfigSources sources = new ConfigSources(environment);
+        Map<String, String> values = sources.gather(file);
+        values.keySet().removeIf(key -> !settingNamed(key).isAboutIdentities());
+        return new Config(sources.resolve(values));
     }
 
     /** The settings that were given, without the defaults. */
@@ -127,7 +126,7 @@ public final class Config {
         return names;
     }
 
-    private String advertisedHost() {
+    String advertisedHost() {
         String host = text(text(Setting.ADVERTISED_HOST).isEmpty() ? Setting.HOST : Setting.ADVERTISED_HOST);
         if (Set.of("0.0.0.0", "::", "[::]").contains(host)) {
             throw new ConfigException(

@@ -22,7 +22,7 @@ public enum Setting {
             "",
             "HOST:PORT that other coordinators use, if not advertised.host and admin.port"),
     PEER_PORT("peer.port", Kind.NUMBER, "9630", "for other nodes and coordinators"),
-    METRICS_PORT("metrics.port", Kind.NUMBER, "9650", "for /metrics, /livez and /readyz"),
+    METRICS_PORT("metrics.port", Kind.NUMBER, "9650", "for /metrics, /livez, /readyz and /rollz"),
     /**
      * It cuts a node's buffers to a quarter or less, and skips the JIT warm-up. It is off because a busy node needs both.
      * Turn it on where dozens of processes share a machine. See journal/crowded-machine.md; it wasn't timed by itself.
@@ -164,7 +164,11 @@ public enum Setting {
             Kind.TEXT,
             null,
             "HOST:PORT of every store member, with commas; a member also uses the three ports after its own"),
-    STORE_ID("store.id", Kind.NUMBER, null, "this member's place in store.members, from 1"),
+    STORE_ID(
+            "store.id",
+            Kind.NUMBER,
+            null,
+            "this member's place in store.members, from 1; with auto, that of its advertised host, and no store role if that isn't listed"),
     STORE_AUTHORITY(
             "store.authority",
             Kind.TEXT,

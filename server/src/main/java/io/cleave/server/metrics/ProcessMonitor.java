@@ -15,6 +15,8 @@ public final class ProcessMonitor {
     private final Supplier<Optional<String>> livenessProblem;
     private final Map<String, Monitored> started = new ConcurrentHashMap<>();
     private final List<Consumer<Samples>> sources = new CopyOnWriteArrayList<>();
+    private volatile Supplier<List<String>> rejoin = List::of;
+    private volatile Supplier<Optional<String>> founding = () -> Optional.of("it runs no store member, or is starting");
 
     /** @param node the node's id, or empty */
     public ProcessMonitor(List<String> roles, String node, Supplier<Optional<String>> livenessProblem) {
@@ -31,6 +33,26 @@ public final class ProcessMonitor {
     /** For metrics that belong to no one role. */
     public void add(Consumer<Samples> source) {
         sources.add(source);
+    }
+
+    /** Call it before the last role has started. */
+    public void rejoinsBy(Supplier<List<String>> obstacles) {
+        rejoin = obstacles;
+    }
+
+    public void foundsBy(Supplier<Optional<String>> member) {
+        founding = member;
+    }
+
+    /** Tells its store member that the cluster is new, and returns why that isn't serving yet. */
+    public Optional<String> found() {
+        return founding.get();
+    }
+
+    /** Why a rolling restart shouldn't go on to the next process. */
+    public List<String> rollingProblems() {
+        List<String> own = readinessProblems();
+        return own.isEmpty() ? rejoin.get() : own;
     }
 
     /** Why the process should be restarted, if it should. */

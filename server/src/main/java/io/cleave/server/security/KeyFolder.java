@@ -80,7 +80,7 @@ public record KeyFolder(Path path) {
 
     private Path issue(String given, boolean forGateway) {
         String host = Address.withoutBrackets(given);
-        if (!host.matches("[\\w:][\\w.:-]*")) {
+        if (!host.matches("(\\*\\.)?[\\w:][\\w.:-]*")) {
             throw new ConfigException("'" + given + "' is not a host's name or address");
         }
         Path folder = forGateway ? gatewayFolder(host) : serverFolder(host);

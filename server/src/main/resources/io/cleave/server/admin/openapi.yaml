@@ -38,6 +38,14 @@ paths:
       summary: This description
       responses:
         "200": {description: YAML.}
+  /v1/obstacles-to-restart:
+    get:
+      summary: Why no further process should be stopped just now
+      responses:
+        "200":
+          description: In plain words, and empty if there is no reason.
+          content: {application/json: {schema: {type: array, items: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
       summary: The cluster's health in plain words, and its nodes

@@ -19,7 +19,7 @@ class SettingsReferenceTest {
 
             <!-- Generated from Setting.java. Run formats/regenerate after changing that. -->
 
-            A server reads these keys from a properties file when it starts. An unknown key or an ill-formed value stops the start.
+            A server reads these keys from a properties file and [its environment](../operating/kubernetes.md#settings) when it starts. An unknown key or an ill-formed value stops the start.
             The release's `conf/cleave.properties` is a commented example, and [Deploying](../operating/deploying.md) shows how to use it.
             [Topics have settings of their own](topic-settings.md).
 

@@ -67,9 +67,14 @@ record TransactionalAppends(
         if (!found.settings().mayBeMember()) {
             return Appended.without(found.settings().isFeed() ? Outcome.IS_FEED : Outcome.TAKES_NO_TRANSACTIONS);
         }
-        return reused.refuses(append, found)
-                ? Appended.without(Outcome.SEQUENCE_REUSED)
-                : handler.storeIn(transaction, append, found);
+        if (!reused.refuses(append, found)) {
+            return handler.storeIn(transaction, append, found);
+        }
+        // Under KIP-890 an epoch ends with its transaction. Java's producer would repeat the batch after the other
+        // error.
+        boolean hasEnded = Objects.requireNonNull(append.transaction()).adds()
+                && found.openTransactionOf(append.producer()) == null;
+        return Appended.without(hasEnded ? Outcome.STALE_PRODUCER : Outcome.SEQUENCE_REUSED);
     }
 
     private static Outcome outcomeOf(Transacted.Verdict refusal) {

@@ -78,6 +78,16 @@ public final class AdminClient {
         return first;
     }
 
+    /** Empty if any one process may be stopped. */
+    public List<String> obstaclesToRestart() {
+        return List.of(get(Http.OBSTACLES, String[].class));
+    }
+
+    /** For a store member's metrics port. Returns once that member serves. */
+    public void found() {
+        call(deadline(), (endpoint, wait) -> attempt(endpoint, "POST", Http.FOUND, headers, NO_BODY, wait, Map.class));
+    }
+
     /** In hash order. */
     public List<PartitionView> partitions() {
         return List.of(get("/v1/partitions", PartitionView[].class));

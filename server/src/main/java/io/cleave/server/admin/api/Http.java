@@ -17,6 +17,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One HTTP exchange with an admin API. It uses the JDK's older client, which starts faster and needs no threads. */
 public final class Http {
+    /** On a store member's metrics port. */
+    public static final String FOUND = "/found";
+
+    /** The one path that a member may call with its own voucher. */
+    public static final String OBSTACLES = "/v1/obstacles-to-restart";
+
     /** Names the caller, for the table's history. */
     public static final String CALLER = "Cleave-Caller";
 

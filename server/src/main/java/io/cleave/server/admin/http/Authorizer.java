@@ -9,7 +9,9 @@ import io.cleave.server.audit.AuditEvent;
 import io.cleave.server.audit.AuditLog;
 import io.cleave.server.security.Keys;
 import io.cleave.server.security.TokenDirectory;
+import io.cleave.server.security.Vouchers;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -18,6 +20,7 @@ import java.util.function.Supplier;
 public final class Authorizer {
     private final Optional<TokenDirectory> tokens;
     private final Optional<Supplier<Table>> tables;
+    private final Optional<Vouchers> members;
     private final Predicate<Token> isRevoked;
     private final AuditLog audit;
 
@@ -30,6 +33,7 @@ public final class Authorizer {
         this.isRevoked = isRevoked;
         this.audit = audit;
         this.tables = tables;
+        members = keys.map(own -> new Vouchers(own, List.of()));
         tokens = keys.map(own -> new TokenDirectory(own, tables.orElse(() -> Table.UNSEEDED)));
     }
 
@@ -40,6 +44,10 @@ public final class Authorizer {
     HttpCall admit(HttpCall call) {
         if (tokens.isEmpty()) {
             return call;
+        }
+        if (call.path().equals(Http.OBSTACLES)
+                && members.flatMap(own -> own.read(call.token())).isPresent()) {
+            return call.madeBy("member");
         }
         boolean awaitsTable = tables.filter(each -> each.get().version() == 0).isPresent();
         Token holder = tokens.get()
@@ -60,8 +68,8 @@ public final class Authorizer {
                     "the token of '%s' has the right '%s', and this needs '%s'"
                             .formatted(holder.name(), holder.right(), needed));
         }
-        // The table may say that a token in the file has been revoked.
-        if (needed == Right.OPERATOR && awaitsTable) {
+        // The table may say that a token in the file has been revoked. Only a cluster that has none can be founded.
+        if (needed == Right.OPERATOR && awaitsTable && !call.path().equals(Http.FOUND)) {
             throw AdminException.unavailable("this process has no table yet");
         }
         return call.madeBy(holder.name());

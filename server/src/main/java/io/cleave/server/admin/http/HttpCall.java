@@ -69,7 +69,7 @@ public record HttpCall(
     }
 
     private static String bearerToken(String header) {
-        return header.matches("(?i)Bearer \\w+") ? header.substring(Http.BEARER.length()) : "";
+        return header.matches("(?i)Bearer [\\w.-]+") ? header.substring(Http.BEARER.length()) : "";
     }
 
     HttpCall madeBy(String name) {

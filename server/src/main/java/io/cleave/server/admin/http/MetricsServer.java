@@ -11,6 +11,7 @@ import io.cleave.server.metrics.PrometheusText;
 import io.cleave.server.security.Keys;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -75,7 +76,7 @@ public final class MetricsServer implements AutoCloseable {
         /** An orchestrator's probes carry no token. */
         @Override
         public boolean isPublic(HttpCall call) {
-            return call.path().equals("/livez") || call.path().equals("/readyz");
+            return List.of("/livez", "/readyz", "/rollz").contains(call.path());
         }
 
         @Override
@@ -85,9 +86,19 @@ public final class MetricsServer implements AutoCloseable {
                 case "GET /livez" ->
                     verdict("live", monitor.livenessProblem().stream().toList());
                 case "GET /readyz" -> verdict("ready", monitor.readinessProblems());
+                case "GET /rollz" -> verdict("ready", monitor.rollingProblems());
+                case "POST " + Http.FOUND -> found();
                 default ->
-                    throw new AdminException(404, "no_such_route", "this port has GET /metrics, /livez and /readyz");
+                    throw new AdminException(
+                            404, "no_such_route", "this port has GET /metrics, /livez, /readyz and /rollz");
             };
+        }
+
+        private Http.Reply found() {
+            monitor.found().ifPresent(problem -> {
+                throw AdminException.unavailable(problem);
+            });
+            return HttpService.json(200, Map.of());
         }
 
         private static Http.Reply verdict(String good, List<String> problems) {

@@ -42,7 +42,7 @@ public record Refusal(Errors error, String message) {
             new Refusal(Errors.DUPLICATE_SEQUENCE_NUMBER, "the batch was stored earlier");
     private static final Refusal STALE_PRODUCER = new Refusal(
             Errors.INVALID_PRODUCER_EPOCH,
-            "the producer has since written with a newer epoch, or a carrier couldn't deliver one of its batches");
+            "the producer's epoch or its transaction has ended, or a carrier couldn't deliver one of its batches");
     private static final Refusal UNKNOWN_PRODUCER =
             new Refusal(Errors.UNKNOWN_PRODUCER_ID, "the topic doesn't remember this producer; raise its epoch");
 

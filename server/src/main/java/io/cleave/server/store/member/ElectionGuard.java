@@ -336,7 +336,7 @@ final class ElectionGuard {
     private String explain(StartupPoll known) {
         if (!known.foundData()) {
             return known.absent().isEmpty()
-                    ? "every member's disk is empty. If this is a new cluster, start every member once with --found."
+                    ? "every member's disk is empty. If this is a new cluster, start every member once with --found, or run 'cleave found'."
                             + " Otherwise the store was wiped: put the members' data folders back"
                     : "its disk is empty, and members " + known.absent() + " have not answered";
         }

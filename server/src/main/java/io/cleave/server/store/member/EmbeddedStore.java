@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.apache.zookeeper.metrics.impl.NullMetricsProvider;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ServerMetrics;
@@ -63,7 +64,7 @@ public final class EmbeddedStore implements Monitored, AutoCloseable {
 
     private final Ensemble ensemble;
     private final MemberDisk disk;
-    private final boolean founding;
+    private volatile boolean founding;
     private final String zone;
     private final Refusal refusal;
     private final ConfigGate gate;
@@ -115,6 +116,11 @@ public final class EmbeddedStore implements Monitored, AutoCloseable {
     /** What an embedded member says of itself, such as why it refuses to take part. Empty if it doesn't answer. */
     public static Optional<MemberStatus> statusOf(Address member, Config config) {
         return StatusExchange.fetch(member, config.keys());
+    }
+
+    /** As if it had been started as a founder. Nothing of that outlasts this process. */
+    public void mayFound() {
+        founding = true;
     }
 
     /** Whether this member is part of a working quorum. */
@@ -238,7 +244,7 @@ public final class EmbeddedStore implements Monitored, AutoCloseable {
             repair(tail.get());
         }
         disk.finishInterruptedCatchUp();
-        VerifyingPeer first = configure(listening, founding);
+        VerifyingPeer first = configure(listening, () -> founding);
         try {
             first.start();
             return first;
@@ -267,12 +273,12 @@ public final class EmbeddedStore implements Monitored, AutoCloseable {
                 "the store's data is damaged; moved it to {}, and will copy it from the other members",
                 disk.setAside(),
                 damage);
-        VerifyingPeer empty = configure(listening, false);
+        VerifyingPeer empty = configure(listening, () -> false);
         empty.start();
         return empty;
     }
 
-    private VerifyingPeer configure(StatusExchange listening, boolean mayFound) throws IOException {
+    private VerifyingPeer configure(StatusExchange listening, BooleanSupplier mayFound) throws IOException {
         VerifyingPeer member = new VerifyingPeer(listening, disk, refusal, mayFound);
         member.setMyid(ensemble.self());
         member.setElectionType(FAST_LEADER_ELECTION);

@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.common.X509Exception;
@@ -60,7 +61,7 @@ final class VerifyingPeer extends QuorumPeer {
 
     private final MemberDatabase database;
     private final MemberDisk disk;
-    private final boolean founding;
+    private final BooleanSupplier founding;
     private final String root;
     private final MemberIdentity identity;
     private final Refusal refusal;
@@ -73,7 +74,7 @@ final class VerifyingPeer extends QuorumPeer {
     private volatile boolean caughtUp;
     private volatile long heardFromLeaderNanos;
 
-    VerifyingPeer(StatusExchange roll, MemberDisk disk, Refusal refusal, boolean founding) throws IOException {
+    VerifyingPeer(StatusExchange roll, MemberDisk disk, Refusal refusal, BooleanSupplier founding) throws IOException {
         this.refusal = refusal;
         this.disk = disk;
         this.founding = founding;
@@ -288,7 +289,7 @@ final class VerifyingPeer extends QuorumPeer {
 
     private MemberStatus.Trust trust(long epoch) {
         if (epoch == 0) {
-            return founding ? MemberStatus.Trust.FOUNDING : MemberStatus.Trust.EMPTY;
+            return founding.getAsBoolean() ? MemberStatus.Trust.FOUNDING : MemberStatus.Trust.EMPTY;
         }
         return hasCaughtUp() ? MemberStatus.Trust.CAUGHT_UP : MemberStatus.Trust.RESTARTED;
     }
