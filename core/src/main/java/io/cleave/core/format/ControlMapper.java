@@ -322,6 +322,7 @@ final class ControlMapper {
                 .setNodeTimeoutMs(lookAt.nodeTimeoutMs())
                 .setMeanAppends(lookAt.meanAppends())
                 .addAllSlowNodes(lookAt.slowNodes())
+                .setWholeCopies(lookAt.wholeCopies())
                 .build();
     }
 
@@ -331,7 +332,8 @@ final class ControlMapper {
                 proto.getVersion(),
                 proto.getNodeTimeoutMs(),
                 proto.getMeanAppends(),
-                List.copyOf(proto.getSlowNodesList()));
+                List.copyOf(proto.getSlowNodesList()),
+                proto.getWholeCopies());
     }
 
     private static ControlProto.Suspected toProto(Control.Suspected suspected) {

@@ -12,7 +12,7 @@ final class GroupEditor {
     final List<GroupChange> changes = new ArrayList<>();
     final NewLives lives = new NewLives();
     final LastCommitters committers = new LastCommitters();
-    final RollCall rollCall = new RollCall(this);
+    final RollCall rollCall;
 
     /** False until a new group's first change. */
     boolean exists;
@@ -29,6 +29,7 @@ final class GroupEditor {
         this.group = group;
         this.exists = exists;
         this.nowNanos = nowNanos;
+        rollCall = new RollCall(this);
     }
 
     void apply(GroupChange change) {

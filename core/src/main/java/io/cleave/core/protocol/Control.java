@@ -127,12 +127,22 @@ public sealed interface Control extends Message {
      * @param nodeTimeoutMs how long the sender lets a node be silent, which sets the pace of heartbeats
      * @param meanAppends what the live nodes take in a second, on average; 0 if that is unknown
      * @param slowNodes those that cause waits at present, in order, which shouldn't be chosen for anything
+     * @param wholeCopies how many the cluster's worst record has, and at least 1; 0 if that is unknown
      */
-    record LookAt(long fence, long version, long nodeTimeoutMs, long meanAppends, List<Integer> slowNodes)
+    record LookAt(
+            long fence, long version, long nodeTimeoutMs, long meanAppends, List<Integer> slowNodes, int wholeCopies)
             implements Control {
         private static final int HEARTBEATS_PER_TIMEOUT = 5;
         private static final long FASTEST_HEARTBEAT_MS = 40;
         private static final long SLOWEST_HEARTBEAT_MS = 1000;
+
+        public LookAt(long fence, long version, long nodeTimeoutMs, long meanAppends, List<Integer> slowNodes) {
+            this(fence, version, nodeTimeoutMs, meanAppends, slowNodes, 0);
+        }
+
+        public LookAt withWholeCopies(int copies) {
+            return new LookAt(fence, version, nodeTimeoutMs, meanAppends, slowNodes, copies);
+        }
 
         public static long heartbeatMsFor(long nodeTimeoutMs) {
             return Math.max(

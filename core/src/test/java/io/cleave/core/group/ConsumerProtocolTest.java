@@ -31,6 +31,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After each step, the logged changes must rebuild the group. */
 class ConsumerProtocolTest {
@@ -160,6 +162,30 @@ class ConsumerProtocolTest {
             }
             assertThat(replayed.members()).hasSize(second < 45 ? 3 : 2);
             pass(1000);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {400, 1000, 3000})
+    void soDoesOneThatNeverStaysForAsLongAsAMemberMayBeSilent(int stayMs) {
+        Member live = new Member("live", "");
+        Member slow = new Member("slow", "");
+        settled(live, slow, new Member("dead", ""));
+
+        for (int millis = 0; millis < 60_000; millis += 200) {
+            if (millis % stayMs == 0) {
+                coordinator = new GroupCoordinator(copyOf(replayed), true, new Random(millis), nowNanos);
+            }
+            if (millis % 3000 == 0) {
+                assertThat(live.beat()).isEqualTo(NONE);
+            }
+            if (millis % 25_000 == 24_000) {
+                assertThat(slow.beat()).isEqualTo(NONE);
+            }
+            if (millis < 45_000 || millis > 45_000 + stayMs) {
+                assertThat(replayed.members()).hasSize(millis < 45_000 ? 3 : 2);
+            }
+            pass(200);
         }
     }
 

@@ -19,7 +19,6 @@ import io.cleave.server.log.retention.ExpiryForecast;
 import io.cleave.server.security.Keys;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -129,12 +128,8 @@ final class LeaseHolder {
     }
 
     Optional<CopyReport> countCopies(Overview overview) {
-        Map<Integer, List<Integer>> laggingByWriter = new HashMap<>();
-        overview.nodes()
-                .forEach((node, report) ->
-                        laggingByWriter.put(node, report.storage().laggingNodes()));
         return candidate
-                .copies(laggingByWriter)
+                .copies(overview.laggingByWriter())
                 .thenApply(Optional::of)
                 .orTimeout(COUNTING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .exceptionally(failure -> Optional.empty())

@@ -66,6 +66,7 @@ final class Term implements AutoCloseable {
     private final MemberMonitor storeMembers;
     private final SymptomCollector symptoms;
     private final Coordinator coordinator;
+    private final CopyWatch copyWatch;
     private final AtomicInteger checksWithoutTurn = new AtomicInteger();
     private volatile Table table;
     private volatile boolean inDoubt;
@@ -87,6 +88,8 @@ final class Term implements AutoCloseable {
         logs = process.logEngine().forCoordinator(process.store(), this::table);
         coordinator = new Coordinator(
                 settings(process.config()), first, SystemClock.INSTANCE, new Random(), this::send, logs, inbox);
+        copyWatch = new CopyWatch(
+                SystemClock.INSTANCE, () -> copies(coordinator.overview().laggingByWriter()), inbox);
         coordinator.onFalseSuspicion(node -> LOG.info("suspected {}, which has been heard again", node));
         storeMembers = new MemberMonitor(process.config());
         symptoms = new SymptomCollector(SystemClock.INSTANCE, process.config().number(Setting.COORDINATORS));
@@ -187,6 +190,7 @@ final class Term implements AutoCloseable {
             // Time without a store doesn't count against nodes or splits.
             if (process.store().isConnected() && process.store().trust().isAtLeast(StoreTrust.Level.CONFIRMED)) {
                 coordinator.tick();
+                copyWatch.tick();
                 if (!writing && coordinator.shouldMakeWay(madeWayBefore)) {
                     LOG.warn("hears too few nodes to repair anything, and offers the lease to another coordinator");
                     return true;
@@ -242,7 +246,12 @@ final class Term implements AutoCloseable {
     /** A holder that can't reach the store falls silent, which sends the nodes looking for its successor. */
     private void send(Address to, Message message) {
         if (process.store().isConnected()) {
-            process.peers().send(to, message);
+            process.peers()
+                    .send(
+                            to,
+                            message instanceof Control.LookAt look
+                                    ? look.withWholeCopies(copyWatch.wholeCopies())
+                                    : message);
         }
     }
 

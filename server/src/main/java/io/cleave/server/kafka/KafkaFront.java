@@ -5,6 +5,7 @@ import io.cleave.core.group.GroupBroker;
 import io.cleave.core.log.Logs;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.passing.Passing;
+import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.Passed;
 import io.cleave.core.protocol.Quotas;
@@ -32,6 +33,7 @@ import io.cleave.server.kafka.api.TopicListApi;
 import io.cleave.server.kafka.common.DestinationHints;
 import io.cleave.server.kafka.common.RingUpdates;
 import io.cleave.server.kafka.common.TopicDirectory;
+import io.cleave.server.kafka.common.WholeCopies;
 import io.cleave.server.kafka.fetch.FetchApi;
 import io.cleave.server.kafka.fetch.Fetcher;
 import io.cleave.server.kafka.fetch.LowWatermarks;
@@ -185,10 +187,20 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         TopicLister lister = new TopicLister(
                 context.peers(), SystemClock.INSTANCE, tables, context.tables()::refresh, listingThread);
         int maxListed = context.config().number(Setting.MAX_LISTED_TOPICS);
+        WholeCopies copies = new WholeCopies();
+        context.peers().on(Control.LookAt.class, (from, news) -> copies.learn(news));
         lists = new TopicListApi(
-                self, tables, lister, directory, budgets.responses(), limits, maxListed, listingThread);
+                self, tables, lister, directory, budgets.responses(), copies, limits, maxListed, listingThread);
         metadata = new MetadataApi(
-                self, tables, context.tables()::refresh, directory, lists, ringUpdates, ringWaits, budgets.responses());
+                self,
+                tables,
+                context.tables()::refresh,
+                directory,
+                lists,
+                ringUpdates,
+                ringWaits,
+                budgets.responses(),
+                copies);
         TopicCreator creator = new TopicCreator(directory);
         topicAdmin = new TopicAdminApi(creator, controller, authorizer, tables);
         admin = new AdminApis(self, context.config().text(Setting.DATA_DIR), broker, directory, logs, tables);

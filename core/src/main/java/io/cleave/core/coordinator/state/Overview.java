@@ -8,6 +8,7 @@ import io.cleave.core.table.Table;
 import io.cleave.core.topic.TopicMemory;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * What the lease holder knows at one moment, for people.
@@ -40,6 +41,13 @@ public record Overview(
                         .filter(Member::live)
                         .map(member -> nodes.get(member.id()))
                         .allMatch(report -> report != null && report.tableVersion() >= tableVersion);
+    }
+
+    /** For each node, whose copies of the ledger that it is writing lack entries. */
+    public Map<Integer, List<Integer>> laggingByWriter() {
+        return nodes.entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, node -> node.getValue().storage().laggingNodes()));
     }
 
     /** What the policy made of the cluster when it last looked, and, oldest first, what it has done in this term. */

@@ -37,6 +37,7 @@ public final class ClusterMetadata {
     private final Table table;
     private final Optional<NodeInfo> home;
     private final List<HashRange> withheld;
+    private final int wholeCopies;
 
     /** Shared by all the one-partition topics of a route, which saves most of a long list's memory. */
     private final Map<Route, List<MetadataResponsePartition>> partitions = new HashMap<>();
@@ -44,10 +45,12 @@ public final class ClusterMetadata {
     private final Map<Integer, ReplicaSet> replicaSets = new HashMap<>();
 
     public ClusterMetadata(NodeInfo self, Table table) {
-        this(self, table, ShownLeaders.OWNERS);
+        this(self, table, ShownLeaders.OWNERS, ReplicaSet.COPIES);
     }
 
-    ClusterMetadata(NodeInfo self, Table table, ShownLeaders leaders) {
+    /** @param wholeCopies of the cluster's worst record, which any partition may have, since its records lie in many logs */
+    ClusterMetadata(NodeInfo self, Table table, ShownLeaders leaders, int wholeCopies) {
+        this.wholeCopies = wholeCopies;
         home = leaders.home();
         withheld = leaders.withheld();
         this.self = self;
@@ -172,6 +175,7 @@ public final class ClusterMetadata {
     private static List<Integer> ledBy(int node, List<Integer> some, List<Integer> replicas) {
         return Stream.concat(Stream.of(node), some.stream().skip(replicas.contains(node) ? 0 : 1))
                 .distinct()
+                .limit(Math.max(1, some.size()))
                 .toList();
     }
 
@@ -185,7 +189,8 @@ public final class ClusterMetadata {
                 .setLeaderEpoch((int) route.epoch())
                 .setLeaderId(owner.id())
                 .setReplicaNodes(replicas.all())
-                .setIsrNodes(replicas.live())
+                .setIsrNodes(replicas.live()
+                        .subList(0, Math.min(wholeCopies, replicas.live().size())))
                 .setOfflineReplicas(replicas.offline());
     }
 

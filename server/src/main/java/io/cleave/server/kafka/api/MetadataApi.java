@@ -23,6 +23,7 @@ import io.cleave.server.kafka.common.Refusal;
 import io.cleave.server.kafka.common.RingUpdates;
 import io.cleave.server.kafka.common.TopicDirectory;
 import io.cleave.server.kafka.common.TopicIds;
+import io.cleave.server.kafka.common.WholeCopies;
 import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.memory.WideRequests;
 import io.cleave.server.kafka.wire.KafkaRequest;
@@ -80,6 +81,7 @@ public final class MetadataApi {
     private final RingUpdates ringUpdates;
     private final RingWaits ringWaits;
     private final MemoryPool responses;
+    private final WholeCopies copies;
 
     public MetadataApi(
             NodeInfo self,
@@ -89,7 +91,8 @@ public final class MetadataApi {
             TopicListApi lists,
             RingUpdates ringUpdates,
             RingWaits ringWaits,
-            MemoryPool responses) {
+            MemoryPool responses,
+            WholeCopies copies) {
         this.self = self;
         this.tables = tables;
         this.refreshTable = refreshTable;
@@ -98,6 +101,7 @@ public final class MetadataApi {
         this.ringUpdates = ringUpdates;
         this.ringWaits = ringWaits;
         this.responses = responses;
+        this.copies = copies;
     }
 
     /** Versions 10 and 11 have a field for a topic's id, but their answers can't say that no topic has it. Kafka refuses them too. */
@@ -354,7 +358,7 @@ public final class MetadataApi {
 
     private MetadataResponseData describe(
             List<ClusterMetadata.Entry> topics, boolean listsEvicted, ShownLeaders leaders) {
-        ClusterMetadata cluster = new ClusterMetadata(self, tables.get(), leaders);
+        ClusterMetadata cluster = new ClusterMetadata(self, tables.get(), leaders, copies.count());
         MetadataResponseData response = cluster.describe(topics);
         if (listsEvicted) {
             cluster.standInForEvictedNodes(response);

@@ -12,6 +12,7 @@ import io.cleave.core.topic.TopicInfo;
 import io.cleave.server.config.Setting;
 import io.cleave.server.kafka.api.SubscribedMembers.Subscriber;
 import io.cleave.server.kafka.common.TopicDirectory;
+import io.cleave.server.kafka.common.WholeCopies;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.wire.KafkaRequest;
@@ -80,6 +81,7 @@ public final class TopicListApi {
     private final TopicLister lister;
     private final SubscribedMembers subscribed;
     private final MemoryPool responses;
+    private final WholeCopies copies;
     private final ListQuery everything;
     private final ScheduledExecutorService thread;
     private final Semaphore openPages = new Semaphore(MAX_OPEN_PAGES);
@@ -101,6 +103,7 @@ public final class TopicListApi {
             TopicLister lister,
             TopicDirectory directory,
             MemoryPool responses,
+            WholeCopies copies,
             Limits limits,
             int maxTopics,
             ScheduledExecutorService thread) {
@@ -109,6 +112,7 @@ public final class TopicListApi {
         this.lister = lister;
         subscribed = new SubscribedMembers(lister, directory);
         this.responses = responses;
+        this.copies = copies;
         this.thread = thread;
         everything = new ListQuery("", ListQuery.START, Math.max(1, maxTopics), limits.listedNameBytes(), TIMEOUT);
     }
@@ -270,7 +274,7 @@ public final class TopicListApi {
 
         private MetadataResponseData describe(ShownLeaders leaders, List<TopicInfo> members) {
             Set<String> added = members.stream().map(TopicInfo::name).collect(Collectors.toSet());
-            return new ClusterMetadata(self, table, leaders)
+            return new ClusterMetadata(self, table, leaders, copies.count())
                     .describe(Stream.concat(
                                     page.topics().stream().filter(topic -> !added.contains(topic.name())),
                                     members.stream())

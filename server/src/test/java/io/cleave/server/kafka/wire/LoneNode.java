@@ -44,6 +44,7 @@ import io.cleave.server.kafka.common.DestinationHints;
 import io.cleave.server.kafka.common.KafkaBatchFormat;
 import io.cleave.server.kafka.common.RingUpdates;
 import io.cleave.server.kafka.common.TopicDirectory;
+import io.cleave.server.kafka.common.WholeCopies;
 import io.cleave.server.kafka.fetch.FetchApi;
 import io.cleave.server.kafka.fetch.Fetcher;
 import io.cleave.server.kafka.fetch.LowWatermarks;
@@ -157,7 +158,15 @@ final class LoneNode implements ConnectionHandler, Clock {
         node.tableChanged(TABLE);
         directory = new TopicDirectory(0, node, this::loopBack, () -> TABLE, thread);
         lists = new TopicListApi(
-                INFO, () -> tableOfLists, lister, directory, budgets.responses(), Limits.SMALL, 1000, thread);
+                INFO,
+                () -> tableOfLists,
+                lister,
+                directory,
+                budgets.responses(),
+                new WholeCopies(),
+                Limits.SMALL,
+                1000,
+                thread);
         fetcher = new Fetcher(
                 new FetchApi(
                         asItsThreadShowsIt(),
@@ -314,7 +323,8 @@ final class LoneNode implements ConnectionHandler, Clock {
                                 lists,
                                 ringUpdates,
                                 new RingWaits(Duration.ZERO),
-                                budgets.responses())
+                                budgets.responses(),
+                                new WholeCopies())
                         .handle(
                                 request,
                                 new LateRequestGuard(new PauseDetector(System.nanoTime())),
