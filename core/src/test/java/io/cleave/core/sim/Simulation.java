@@ -29,6 +29,8 @@ final class Simulation {
 
     private static final int SEEDS_PER_RELIEVING_RUN = 16;
 
+    private static final int SEEDS_PER_COMPANY_RUN = 11;
+
     private Simulation() {}
 
     /** The seed of the nth run in which the policy relieves owners. */
@@ -94,6 +96,8 @@ final class Simulation {
             cluster.wire.setWeather(background);
             cluster.nemesis.start(world.between(150 * MS, relieves ? 5 * SECOND : 1500 * MS));
         }
+        Optional<CompanyClients> company =
+                seed % SEEDS_PER_COMPANY_RUN == 5 ? Optional.of(new CompanyClients(cluster)) : Optional.empty();
         Optional<BusyHosts> busyHosts = relieves ? Optional.of(new BusyHosts(cluster)) : Optional.empty();
         world.runFor(world.between((relieves ? 12 : 4) * SECOND, 20 * SECOND));
 
@@ -112,6 +116,7 @@ final class Simulation {
                     Cluster.RECOVERY_BOUND);
         }
         cluster.settleAndReadBack();
+        company.ifPresent(CompanyClients::settle);
         if (world.chance(0.5)) {
             cluster.restartEverything();
             cluster.settleAndReadBack();

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.cleave.core.access.Identity;
+import io.cleave.core.access.Proof;
+import io.cleave.core.access.UnprovenException;
 import io.cleave.lab.kafka.Stock;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
 import io.cleave.server.identity.Identities;
-import io.cleave.server.identity.Proof;
-import io.cleave.server.identity.UnprovenException;
 import io.cleave.server.security.CertifiedKey;
 import io.cleave.server.security.KeyFolder;
 import io.cleave.server.security.Keys;

@@ -1,6 +1,9 @@
 package io.cleave.server.identity;
 
+import io.cleave.common.SystemClock;
 import io.cleave.core.access.Identity;
+import io.cleave.core.access.Proof;
+import io.cleave.core.access.UnprovenException;
 import io.cleave.server.security.CertifiedKey;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -54,7 +57,7 @@ record ClientAuthority(X509TrustManager trust, List<CRL> revocations) {
         if (!first.accepts(chain)) {
             throw new UnprovenException(subject + " is revoked, or no longer valid");
         }
-        return new Proof(List.of(subject), chain[0].getNotAfter().toInstant(), new BooleanSupplier() {
+        BooleanSupplier isStillTrusted = new BooleanSupplier() {
             private ClientAuthority acceptedBy = first;
             private long acceptedAtNanos = System.nanoTime();
 
@@ -68,7 +71,8 @@ record ClientAuthority(X509TrustManager trust, List<CRL> revocations) {
                 acceptedAtNanos = System.nanoTime();
                 return now.accepts(chain);
             }
-        });
+        };
+        return new Proof(List.of(subject), chain[0].getNotAfter().toInstant(), isStillTrusted, SystemClock.INSTANCE);
     }
 
     /** An empty file may be one that is being written, so it doesn't count as a list of none. */

@@ -2,6 +2,8 @@ package io.cleave.server.identity;
 
 import io.cleave.core.Bugs;
 import io.cleave.core.access.Identity;
+import io.cleave.core.access.Proof;
+import io.cleave.core.access.UnprovenException;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
 import io.cleave.server.security.Keys;

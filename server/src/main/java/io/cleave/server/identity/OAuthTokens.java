@@ -2,8 +2,12 @@ package io.cleave.server.identity;
 
 import io.cleave.common.TextFile;
 import io.cleave.core.access.Identity;
+import io.cleave.core.access.Proof;
+import io.cleave.core.access.ProviderKeys.Signed;
+import io.cleave.core.access.UnprovenException;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
+import io.cleave.server.identity.SigningKeys.SigningKey;
 import io.cleave.server.security.CertifiedKey;
 import io.cleave.server.security.Tokens;
 import io.cleave.server.util.ConfigException;
@@ -69,19 +73,12 @@ final class OAuthTokens implements AutoCloseable {
     }
 
     boolean hasKeys() {
-        return !keys.current().isEmpty();
+        return keys.known().canJudge();
     }
 
     /** It fails with an {@link UnprovenException} if the token is no good, and otherwise if there is no telling. */
     CompletableFuture<Proof> prove(String token) {
-        return CompletableFuture.supplyAsync(() -> withKnownKeys(token), thread)
-                .thenCompose(proof -> proof.map(CompletableFuture::completedFuture)
-                        .orElseGet(() -> keys.fetchSoon()
-                                .thenApplyAsync(
-                                        fetched -> withKnownKeys(token)
-                                                .orElseThrow(() -> new UnprovenException(
-                                                        "no key of the identity provider has signed its token")),
-                                        thread)));
+        return keys.known().prove(known -> verify(token, known), thread);
     }
 
     @Override
@@ -118,19 +115,22 @@ final class OAuthTokens implements AutoCloseable {
     }
 
     /** Empty if none of them has signed it. */
-    private Optional<Proof> withKnownKeys(String token) {
-        JwksVerificationKeyResolver signers = new JwksVerificationKeyResolver(keys.current());
+    private Optional<Signed<SigningKey>> verify(String token, List<SigningKey> known) {
+        JwksVerificationKeyResolver signers = new JwksVerificationKeyResolver(
+                known.stream().map(SigningKey::published).toList());
         signers.setDisambiguateWithVerifySignature(true);
         try {
-            return Optional.of(proofOf(new JwtConsumerBuilder()
-                    .setJwsAlgorithmConstraints(WITH_PUBLIC_KEYS)
-                    .setVerificationKeyResolver(signers)
-                    .setRequireExpirationTime()
-                    .setAllowedClockSkewInSeconds(CLOCK_SKEW_SECONDS)
-                    .setExpectedIssuer(issuer)
-                    .setExpectedAudience(audience)
-                    .build()
-                    .process(token)));
+            return Optional.of(contentsOf(
+                    known,
+                    new JwtConsumerBuilder()
+                            .setJwsAlgorithmConstraints(WITH_PUBLIC_KEYS)
+                            .setVerificationKeyResolver(signers)
+                            .setRequireExpirationTime()
+                            .setAllowedClockSkewInSeconds(CLOCK_SKEW_SECONDS)
+                            .setExpectedIssuer(issuer)
+                            .setExpectedAudience(audience)
+                            .build()
+                            .process(token)));
         } catch (InvalidJwtException e) {
             if (e.getCause() instanceof UnresolvableKeyException || e.hasErrorCode(ErrorCodes.SIGNATURE_INVALID)) {
                 return Optional.empty();
@@ -157,7 +157,7 @@ final class OAuthTokens implements AutoCloseable {
                 : "its token is not a JWT with an expiry, signed with RSA, ECDSA or EdDSA";
     }
 
-    private Proof proofOf(JwtContext verified) throws MalformedClaimException {
+    private Signed<SigningKey> contentsOf(List<SigningKey> known, JwtContext verified) throws MalformedClaimException {
         JwtClaims claims = verified.getJwtClaims();
         List<String> names = claims.isClaimValueString(claim)
                 ? List.of(claims.getStringClaimValue(claim))
@@ -172,14 +172,13 @@ final class OAuthTokens implements AutoCloseable {
             throw new UnprovenException("its token has no claim " + claim);
         }
         Key signer = verified.getJoseObjects().get(0).getKey();
-        Proof proof = new Proof(
+        return new Signed<>(
                 identities,
                 Instant.ofEpochSecond(Math.min(
                         LATEST_EXPIRY_SECONDS, claims.getExpirationTime().getValue())),
-                () -> keys.current().stream().anyMatch(key -> key.getKey().equals(signer)));
-        if (proof.millisLeft() <= 0) {
-            throw new UnprovenException("its token has expired");
-        }
-        return proof;
+                known.stream()
+                        .filter(key -> key.published().getKey().equals(signer))
+                        .findFirst()
+                        .orElseThrow());
     }
 }

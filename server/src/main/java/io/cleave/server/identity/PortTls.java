@@ -1,5 +1,6 @@
 package io.cleave.server.identity;
 
+import io.cleave.core.access.Proof;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
 import io.cleave.server.security.CertifiedKey;

@@ -1,5 +1,7 @@
 package io.cleave.server.identity;
 
+import io.cleave.common.SystemClock;
+import io.cleave.core.access.ProviderKeys;
 import io.cleave.server.process.FailStop;
 import io.cleave.server.util.Disk;
 import io.cleave.server.util.IntervalLimiter;
@@ -12,7 +14,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -20,55 +21,53 @@ import org.jose4j.jwk.JsonWebKey;
 import org.jose4j.jwk.JsonWebKeySet;
 import org.jose4j.jwk.PublicJsonWebKey;
 import org.jose4j.lang.JoseException;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * The identity provider's public keys. They are fetched on a thread of their own, and the last ones stay while that fails, since
- * clients that are in must be able to follow their partitions to other nodes. Thread-safe.
- */
+/** Fetches the identity provider's public keys whenever {@link ProviderKeys} wants them, on a thread of its own. */
 final class SigningKeys implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SigningKeys.class);
 
     /** A withdrawn key is noticed this soon. */
     private static final Duration FETCH_EVERY = Duration.ofSeconds(30);
 
-    /** Any stranger can cause a fetch. */
-    private static final Duration REST = Duration.ofSeconds(1);
+    /** It equals another with the same key, under whatever id. */
+    record SigningKey(JsonWebKey published) {
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof SigningKey that && published.getKey().equals(that.published.getKey());
+        }
+
+        @Override
+        public int hashCode() {
+            return published.getKey().hashCode();
+        }
+    }
 
     private final Callable<String> source;
     private final Optional<Path> copy;
+    private final ProviderKeys<SigningKey> known;
     private final ScheduledExecutorService thread =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("signing-keys", true));
     private final IntervalLimiter errors = new IntervalLimiter(Duration.ofSeconds(30));
-    private volatile List<JsonWebKey> keys = List.of();
-    private @Nullable CompletableFuture<Void> wanted;
 
-    // These belong to the thread.
-    private String text = "";
-    private long dueAtNanos = System.nanoTime();
+    /** It belongs to the thread. */
+    private String lastAnswer = "";
 
     /** @param copy where they are kept, for a restart while the provider is away */
     SigningKeys(Callable<String> source, Optional<Path> copy) {
         this.source = source;
         this.copy = copy;
-        copy.filter(Files::exists).ifPresent(this::load);
+        known = new ProviderKeys<>(
+                SystemClock.INSTANCE,
+                FETCH_EVERY,
+                copy.filter(Files::exists).map(SigningKeys::load).orElse(List.of()));
         var unused = thread.scheduleWithFixedDelay(
-                FailStop.guarded(this::fetchIfDue), 0, REST.toMillis(), TimeUnit.MILLISECONDS);
+                FailStop.guarded(() -> known.beginFetchIfDue().ifPresent(this::fetch)), 0, 1, TimeUnit.SECONDS);
     }
 
-    /** The very same list until they change. It is empty until the provider has first answered. */
-    List<JsonWebKey> current() {
-        return keys;
-    }
-
-    /** Ends as a fetch does that begins after this call. */
-    synchronized CompletableFuture<Void> fetchSoon() {
-        if (wanted == null) {
-            wanted = new CompletableFuture<>();
-        }
-        return wanted.copy();
+    ProviderKeys<SigningKey> known() {
+        return known;
     }
 
     @Override
@@ -76,51 +75,38 @@ final class SigningKeys implements AutoCloseable {
         thread.shutdownNow();
     }
 
-    private synchronized @Nullable CompletableFuture<Void> takeWanted() {
-        CompletableFuture<Void> taken = wanted;
-        wanted = null;
-        return taken;
-    }
-
-    private void fetchIfDue() {
-        CompletableFuture<Void> waiting = takeWanted();
-        if (waiting == null && dueAtNanos - System.nanoTime() > 0) {
-            return;
-        }
-        CompletableFuture<Void> outcome = waiting == null ? new CompletableFuture<>() : waiting;
+    private void fetch(ProviderKeys<SigningKey>.Fetch fetch) {
         try {
-            if (take(source.call())) {
+            String answer = source.call();
+            List<SigningKey> keys = parse(answer);
+            if (!answer.equals(lastAnswer)) {
+                lastAnswer = answer;
                 LOG.info("now knows {} signing keys of the identity provider", keys.size());
                 copy.ifPresent(this::save);
             }
-            dueAtNanos = System.nanoTime() + FETCH_EVERY.toNanos();
-            outcome.complete(null);
+            fetch.answered(keys);
         } catch (Exception unanswered) {
             if (errors.isDue()) {
-                LOG.error("can't fetch oauth.jwks.uri, and keeps the {} keys it has: {}", keys.size(), "" + unanswered);
+                LOG.error("can't fetch oauth.jwks.uri, and keeps the keys that it has: {}", "" + unanswered);
             }
-            outcome.completeExceptionally(unanswered);
+            fetch.failed(unanswered);
         }
     }
 
-    /** Says whether they have changed. */
-    private boolean take(String latest) throws JoseException {
-        if (latest.equals(text)) {
-            return false;
-        }
-        keys = new JsonWebKeySet(latest)
+    private static List<SigningKey> parse(String keySet) throws JoseException {
+        return new JsonWebKeySet(keySet)
                 .getJsonWebKeys().stream()
                         .filter(PublicJsonWebKey.class::isInstance)
+                        .map(SigningKey::new)
                         .toList();
-        text = latest;
-        return true;
     }
 
-    private void load(Path file) {
+    private static List<SigningKey> load(Path file) {
         try {
-            take(new String(Disk.loadBytes(file), StandardCharsets.UTF_8));
+            return parse(new String(Disk.loadBytes(file), StandardCharsets.UTF_8));
         } catch (IOException | JoseException e) {
             LOG.warn("can't read {}: {}", file, e.toString());
+            return List.of();
         }
     }
 
@@ -128,7 +114,7 @@ final class SigningKeys implements AutoCloseable {
     private void save(Path file) {
         try {
             Files.deleteIfExists(file);
-            Disk.saveBytes(file, text.getBytes(StandardCharsets.UTF_8));
+            Disk.saveBytes(file, lastAnswer.getBytes(StandardCharsets.UTF_8));
         } catch (IOException e) {
             LOG.warn("can't write {}: {}", file, e.toString());
         }

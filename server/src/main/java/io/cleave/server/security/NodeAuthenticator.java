@@ -1,9 +1,9 @@
 package io.cleave.server.security;
 
 import io.cleave.core.Bugs;
+import io.cleave.core.access.Admissions;
 import io.cleave.core.access.Identity;
 import io.cleave.core.access.Quota;
-import io.cleave.core.access.Right;
 import io.cleave.core.access.Token;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.protocol.Quotas;
@@ -16,12 +16,10 @@ import io.cleave.server.process.FailStop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -41,9 +39,18 @@ public final class NodeAuthenticator implements Authenticator, AutoCloseable {
 
     private static final int LOOKS = 4;
 
-    /** @param allowed all identities that its connections may have logged in with */
-    private record Account(
-            Principal principal, Set<Identity> allowed, WriteLimiter writes, RateLimiter reads, RateLimiter others) {}
+    private record Account(Principal principal, WriteLimiter writes, RateLimiter reads, RateLimiter others)
+            implements Admissions.Account {
+        @Override
+        public void limitTo(Quota quota) {
+            applyQuota(this, quota);
+        }
+
+        @Override
+        public void end() {
+            principal.end();
+        }
+    }
 
     private final TokenDirectory directory;
     private final Vouchers vouchers;
@@ -53,8 +60,8 @@ public final class NodeAuthenticator implements Authenticator, AutoCloseable {
     private final ScheduledExecutorService thread =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("tokens", true));
 
-    /** By digest. It belongs to the thread, as does the next. */
-    private final Map<String, Account> accounts = new HashMap<>();
+    /** It belongs to the thread, as does the next. */
+    private final Admissions<Account> admissions = new Admissions<>(this::newAccount);
 
     private List<Token> tableTokens = List.of();
 
@@ -79,10 +86,9 @@ public final class NodeAuthenticator implements Authenticator, AutoCloseable {
             boolean isFinal =
                     proven.orElse(List.of()).stream().noneMatch(each -> each.kind() == Identity.Kind.CERTIFICATE);
             lookUp(
-                    () -> proven.map(directory::allowing).orElseGet(() -> directory.find(secret)),
-                    token -> Optional.of(token)
-                            .filter(found -> found.right() == Right.CLIENT)
-                            .map(found -> accountOf(found).principal()),
+                    () -> proven.map(identities -> directory.current().allowing(identities))
+                            .orElseGet(() -> directory.find(secret)),
+                    token -> admissions.admit(token).map(Account::principal),
                     isFinal ? LOOKS : 1,
                     verdict);
         });
@@ -92,8 +98,11 @@ public final class NodeAuthenticator implements Authenticator, AutoCloseable {
     @Override
     public CompletableFuture<Optional<Identity>> scramVerifierOf(String user) {
         CompletableFuture<Optional<Identity>> verdict = new CompletableFuture<>();
-        post(() ->
-                lookUp(() -> Optional.ofNullable(directory.scramVerifiers().get(user)), Optional::of, LOOKS, verdict));
+        post(() -> lookUp(
+                () -> Optional.ofNullable(directory.current().scramVerifiers().get(user)),
+                Optional::of,
+                LOOKS,
+                verdict));
         return verdict;
     }
 
@@ -102,7 +111,7 @@ public final class NodeAuthenticator implements Authenticator, AutoCloseable {
         return CompletableFuture.supplyAsync(
                 () -> vouchers.read(voucher).isEmpty()
                         ? List.of()
-                        : directory.scramVerifiers().entrySet().stream()
+                        : directory.current().scramVerifiers().entrySet().stream()
                                 .map(each ->
                                         each.getKey() + " " + each.getValue().name())
                                 .toList(),
@@ -124,7 +133,7 @@ public final class NodeAuthenticator implements Authenticator, AutoCloseable {
         post(() -> {
             if (table.tokens() != tableTokens) {
                 tableTokens = table.tokens();
-                review();
+                admissions.review(directory::current);
             }
         });
     }
@@ -132,7 +141,9 @@ public final class NodeAuthenticator implements Authenticator, AutoCloseable {
     public void receive(Address from, Quotas.RateLimits message) {
         post(() -> {
             Map<String, Account> byName = new HashMap<>();
-            accounts.values().forEach(account -> byName.put(account.principal().name(), account));
+            admissions
+                    .accounts()
+                    .forEach(account -> byName.put(account.principal().name(), account));
             for (Quotas.RateLimit limit : message.limits()) {
                 Account account = byName.get(limit.token());
                 if (account != null && limit.reads()) {
@@ -174,26 +185,12 @@ public final class NodeAuthenticator implements Authenticator, AutoCloseable {
         }
     }
 
-    private Account accountOf(Token token) {
-        Account known = accounts.get(token.digest());
-        if (known != null
-                && (!known.principal().scope().equals(token.scope())
-                        || !token.identities().containsAll(known.allowed()))) {
-            known.principal().end();
-            known = null;
-        }
-        Account account = known != null
-                ? known
-                : new Account(
-                        new Principal(token.name(), token.scope(), audit),
-                        new HashSet<>(),
-                        new WriteLimiter(token.name()),
-                        new RateLimiter(token.name(), true),
-                        new RateLimiter(token.name(), false));
-        accounts.put(token.digest(), account);
-        account.allowed().addAll(token.identities());
-        applyQuota(account, token.quota());
-        return account;
+    private Account newAccount(Token token) {
+        return new Account(
+                new Principal(token.name(), token.scope(), audit),
+                new WriteLimiter(token.name()),
+                new RateLimiter(token.name(), true),
+                new RateLimiter(token.name(), false));
     }
 
     private static void applyQuota(Account account, Quota quota) {
@@ -224,25 +221,9 @@ public final class NodeAuthenticator implements Authenticator, AutoCloseable {
         };
     }
 
-    /** Ends the principals whose tokens have gone, have another scope now, or no longer allow some identity. */
-    private void review() {
-        if (accounts.isEmpty()) {
-            return;
-        }
-        Map<String, Token> valid = directory.valid();
-        for (String digest : List.copyOf(accounts.keySet())) {
-            Token token = valid.get(digest);
-            if (token == null || token.right() != Right.CLIENT) {
-                Objects.requireNonNull(accounts.remove(digest)).principal().end();
-            } else {
-                accountOf(token);
-            }
-        }
-    }
-
     private void tick() {
-        review();
-        List<Quotas.RateUsage> usages = accounts.values().stream()
+        admissions.review(directory::current);
+        List<Quotas.RateUsage> usages = admissions.accounts().stream()
                 .flatMap(account -> Stream.of(
                         account.writes().report(System.nanoTime()),
                         account.reads().report(System.nanoTime())))

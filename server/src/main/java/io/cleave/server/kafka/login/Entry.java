@@ -1,6 +1,6 @@
 package io.cleave.server.kafka.login;
 
-import io.cleave.server.identity.Proof;
+import io.cleave.core.access.Proof;
 import io.cleave.server.security.Principal;
 import java.util.Optional;
 

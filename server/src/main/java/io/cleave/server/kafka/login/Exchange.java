@@ -1,6 +1,6 @@
 package io.cleave.server.kafka.login;
 
-import io.cleave.server.identity.UnprovenException;
+import io.cleave.core.access.UnprovenException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,8 +1,7 @@
 package io.cleave.server.kafka.login;
 
 import io.cleave.core.Bugs;
-import io.cleave.core.access.Identity;
-import io.cleave.server.identity.Proof;
+import io.cleave.core.access.Proof;
 import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.ConnectionHandler;
 import io.cleave.server.kafka.wire.KafkaRequest;
@@ -52,8 +51,8 @@ public final class ExpiringLogin implements ConnectionHandler {
 
     @Override
     public void handle(KafkaRequest request) {
-        boolean mayRenew = !isRenewing && proof.identities().get(0).kind() == Identity.Kind.OAUTH;
-        if (proof.millisLeft() <= 0) {
+        boolean mayRenew = !isRenewing && proof.isRenewable();
+        if (proof.hasExpired()) {
             request.hangUp(ENDED);
         } else if (request.api() == Api.SASL_HANDSHAKE && mayRenew) {
             agree(request);
@@ -97,7 +96,7 @@ public final class ExpiringLogin implements ConnectionHandler {
         var unused = logins.proveByOAuth(message)
                 .whenComplete((next, failure) -> request.onIoThread(() -> {
                     isRenewing = false;
-                    if (failure == null && next.identities().equals(proof.identities())) {
+                    if (failure == null && proof.isRenewedBy(next)) {
                         proof = next;
                         request.answer(new SaslAuthenticateResponseData()
                                 .setSessionLifetimeMs(Math.max(1, next.millisLeft())));

@@ -1,9 +1,9 @@
 package io.cleave.server.kafka.login;
 
 import io.cleave.core.access.Identity;
+import io.cleave.core.access.Proof;
+import io.cleave.core.access.UnprovenException;
 import io.cleave.server.identity.Identities;
-import io.cleave.server.identity.Proof;
-import io.cleave.server.identity.UnprovenException;
 import io.cleave.server.net.PendingChannels;
 import io.cleave.server.security.Authenticator;
 import io.netty.channel.Channel;

@@ -1,7 +1,7 @@
 package io.cleave.server.kafka.login;
 
 import io.cleave.core.access.Identity;
-import io.cleave.server.identity.UnprovenException;
+import io.cleave.core.access.UnprovenException;
 import io.cleave.server.security.Authenticator;
 import io.cleave.server.security.ScramVerifier;
 import java.security.GeneralSecurityException;

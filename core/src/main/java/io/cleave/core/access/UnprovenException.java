@@ -1,4 +1,4 @@
-package io.cleave.server.identity;
+package io.cleave.core.access;
 
 /** A credential is no good. The message is for its holder and for the log, and quotes no secret. */
 public final class UnprovenException extends RuntimeException {
