@@ -59,13 +59,13 @@ It ran both clients on real processes through 14 faults, 3 full restarts and 181
 
 | finding | cause | now |
 | --- | --- | --- |
-| With a move every 6 s, dead members left 41 partitions unread for 216 s. | Each new coordinator gave everybody a whole session, in the classic protocol too. I had seen that, and guessed that moves would be too rare. | `RollCall` stores how long a new coordinator has waited. It begins after 4 s, so a healthy group's move stores nothing. |
+| With a move every 6 s, dead members left 41 partitions unread for 216 s. | Each new coordinator gave everybody a whole session, in the classic protocol too. I had seen that, and guessed that moves would be too rare. | `RollCall` stores how long a new coordinator has waited. It begins after 4 s, or [at once if the last coordinator was still waiting](bugs/moving-group-keeps-dead-member.md). |
 | A leave just after a move was lost. | Clients don't repeat one. | The former owner passes it on, in both protocols. |
 | librdkafka could neither commit nor learn its assignment for 114 s. | It gives a heartbeat up after one interval, which was 200 ms in a rebalance, and the answer waited behind a commit that is held for 1 s after each reconnection. | Only members that hold nothing get the short interval. |
 | A group skipped the first 25 records of a topic that was made anew. | A commit names its topic only by name, and the holder of the deleted one committed its position. | A commit counts only for the life that the roster shares out. |
 
 ## What is open
 
-- A group that never stays for 4 s still keeps a dead member, and one that never stays for 15 s keeps an offer to a member that has unsubscribed.
+- A group that never stays for 15 s keeps an offer to a member that has unsubscribed.
 - A list for a pattern is a scan by every owner. A node makes one at a time and rests as long as it took, but no quota counts it, since a pause would hold up heartbeats.
 - The limit of 25,000 topics is calculated; a test has assigned 30,000 without offsets.

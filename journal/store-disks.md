@@ -137,7 +137,7 @@ mount over a folder, or a check before every write, which costs a system call fo
 
 ## The price, and what is not covered
 
-- With three members and one gone for good, a restart of either of the others stops the store until an operator acts.
+- With three members and one gone for good, a crash of either of the others stops the store until an operator acts. [A clean restart](clean-restarts.md) doesn't.
   Five members don't have this weakness.
 - Two old disks at once can lose commits. If all the members are rolled back, only a coordinator that has kept
   running notices, and refuses to lead.

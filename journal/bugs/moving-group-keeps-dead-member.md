@@ -16,4 +16,8 @@ Status: fixed.
 | Store every silence. | Clients with a long time between heartbeats would write to the log all the time. Only those that a new coordinator hasn't heard yet are noted. |
 | Pass a leave of the consumer protocol on like a classic one. | Such a member keeps its id when it joins again, so a late leave could give a partition two holders. It goes through the rule for late changes. |
 
-**Tests.** `GroupCoordinatorTest.movesAddUpAMembersSilenceUntilItIsHeardFrom`, `ConsumerProtocolTest.aGroupThatKeepsMovingLosesItsDeadMemberAndNoOther` and `MovedGroupIT`.
+**Quicker moves.** A silence was first noted after 4 s, so that a healthy group's move stored nothing, and a group that never stayed that long still kept its dead member. Now a coordinator that has yet to hear somebody
+stores one mark, and removes it once it has heard all. The next one that finds the mark notes every silence at each tick. A healthy group's move costs two records of a few bytes, and only the first stay isn't counted.
+Noting at each tick after every move would have cost a group of 1,000 members about 8,000 changes. The mark is an absence under the empty id, which builds at level 8 carry along.
+
+**Tests.** `GroupCoordinatorTest.movesAddUpAMembersSilenceUntilItIsHeardFrom`, `ConsumerProtocolTest.aGroupThatKeepsMovingLosesItsDeadMemberAndNoOther`, the test after it, and `MovedGroupIT`.

@@ -76,6 +76,7 @@ public final class ServerMain {
     private final FailStop failStop = new FailStop(Runtime.getRuntime()::halt);
     private final Watchdog watchdog = new Watchdog(failStop);
     private volatile @Nullable NodeRole node;
+    private volatile Runnable leaveStore = () -> {};
     private volatile Supplier<Table> tables = () -> Table.UNSEEDED;
     private volatile Optional<Revocations> revocations = Optional.empty();
 
@@ -145,6 +146,7 @@ public final class ServerMain {
         if (roles.contains(Role.STORE)) {
             EmbeddedStore member = keep(EmbeddedStore.start(config, founding));
             monitor.started(nameOf(Role.STORE), member);
+            leaveStore = member::leave;
             monitor.foundsBy(() -> found(member, identity));
         }
         if (roles.equals(Set.of(Role.STORE)) && config.keys().isPresent()) {
@@ -264,10 +266,15 @@ public final class ServerMain {
     private void stopPromptly() {
         handOver();
         failStop.beginShutdown();
-        CompletableFuture.runAsync(this::closeAll, task -> new Thread(task, "closing").start())
+        runForAWhile(this::closeAll);
+        runForAWhile(leaveStore);
+        LOG.info("stopped");
+    }
+
+    private static void runForAWhile(Runnable step) {
+        CompletableFuture.runAsync(step, task -> new Thread(task, "closing").start())
                 .completeOnTimeout(null, STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
-        LOG.info("stopped");
     }
 
     /** Before anything is closed, since this process may also be the lease holder or a store member. */

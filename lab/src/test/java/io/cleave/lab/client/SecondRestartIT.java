@@ -8,6 +8,7 @@ import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.server.config.Setting;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -39,6 +40,36 @@ class SecondRestartIT {
 
             await().atMost(Duration.ofSeconds(60))
                     .until(() -> cluster.admin().status().serving());
+
+            cluster.node(0).start();
+            cluster.awaitServing();
+            load.finishAndCheck();
+        }
+    }
+
+    @Test
+    void soDoesOneWithAStoreMemberIfItWasToldToStop(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)
+            throws Exception {
+        try (LocalCluster cluster =
+                        LocalCluster.start(folder, ClusterSpec.ofAllRoles().with(Setting.GRACE, "2s"));
+                CleaveClient client = CleaveClient.connect(cluster.bootstrapServers());
+                CheckedWriter load = new CheckedWriter(
+                        client,
+                        IntStream.range(0, 300).mapToObj(i -> "load-" + i).toList())) {
+            load.awaitProgress();
+            cluster.node(0).kill();
+            for (int restarted : List.of(1, 2)) {
+                load.awaitProgress();
+                load.awaitProgress();
+                await().atMost(Duration.ofSeconds(60))
+                        .ignoreExceptions()
+                        .until(() -> cluster.admin().status().serving());
+
+                cluster.node(restarted).stop();
+                cluster.node(restarted).start();
+            }
+            load.awaitProgress();
+            load.awaitProgress();
 
             cluster.node(0).start();
             cluster.awaitServing();

@@ -2,6 +2,7 @@ package io.cleave.server.store;
 
 import io.cleave.core.ring.Address;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What a store member says about its copy, when another asks.
@@ -65,6 +66,7 @@ public record MemberStatus(
      * @param processId random at every start
      * @param successors that it has heard of. It has no connection left to the processes that they replaced
      * @param unbrokenSince the epoch since which it has kept running, and has only ever added to its history; or 0
+     * @param bequests that it holds for others. A process that has stopped tells its own in this way
      */
     public record Identity(
             String storeId,
@@ -72,16 +74,43 @@ public record MemberStatus(
             List<Address> members,
             long processId,
             List<Successor> successors,
-            long unbrokenSince) {
+            long unbrokenSince,
+            List<Bequest> bequests) {
         public static final Identity UNKNOWN = new Identity("", false, List.of(), 0);
 
         public Identity(String storeId, boolean recorded, List<Address> members, long processId) {
             this(storeId, recorded, members, processId, List.of(), 0);
         }
+
+        public Identity(
+                String storeId,
+                boolean recorded,
+                List<Address> members,
+                long processId,
+                List<Successor> successors,
+                long unbrokenSince) {
+            this(storeId, recorded, members, processId, successors, unbrokenSince, List.of());
+        }
     }
 
     public MemberStatus inZone(String name) {
         return new MemberStatus(id, trust, epoch, zxid, promisedEpoch, clusterId, table, identity, refusal, name);
+    }
+
+    public MemberStatus with(List<Bequest> bequests) {
+        Identity holding = new Identity(
+                identity.storeId,
+                identity.recorded,
+                identity.members,
+                identity.processId,
+                identity.successors,
+                identity.unbrokenSince,
+                bequests);
+        return new MemberStatus(id, trust, epoch, zxid, promisedEpoch, clusterId, table, holding, refusal, zone);
+    }
+
+    public Optional<Bequest> bequestOf(int member) {
+        return identity.bequests.stream().filter(each -> each.id() == member).findFirst();
     }
 
     public boolean hasData() {

@@ -113,6 +113,8 @@ public final class StoreFormats {
                 .setProcessId(identity.processId())
                 .addAllSuccessors(map(identity.successors(), StoreFormats::toProto))
                 .setUnbrokenSince(identity.unbrokenSince())
+                .addAllBequests(
+                        identity.bequests().stream().map(StoreFormats::toProto).toList())
                 .build();
     }
 
@@ -123,7 +125,22 @@ public final class StoreFormats {
                 map(proto.getMembersList(), RingMapper::fromProto),
                 proto.getProcessId(),
                 map(proto.getSuccessorsList(), StoreFormats::fromProto),
-                proto.getUnbrokenSince());
+                proto.getUnbrokenSince(),
+                proto.getBequestsList().stream().map(StoreFormats::fromProto).toList());
+    }
+
+    private static StoreProto.Bequest toProto(Bequest bequest) {
+        return StoreProto.Bequest.newBuilder()
+                .setId(bequest.id())
+                .setEpoch(bequest.epoch())
+                .setZxid(bequest.zxid())
+                .setPromisedEpoch(bequest.promisedEpoch())
+                .setHeir(bequest.heir())
+                .build();
+    }
+
+    private static Bequest fromProto(StoreProto.Bequest proto) {
+        return new Bequest(proto.getId(), proto.getEpoch(), proto.getZxid(), proto.getPromisedEpoch(), proto.getHeir());
     }
 
     private static StoreProto.MemberRecord toProto(MemberRecord record) {

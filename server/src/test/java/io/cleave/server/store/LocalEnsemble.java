@@ -111,6 +111,11 @@ public final class LocalEnsemble implements AutoCloseable {
                 .forEach(member -> Objects.requireNonNull(member).close());
     }
 
+    /** As on SIGTERM, where {@link #stop} is as good as a kill. */
+    public void leave(int id) {
+        Objects.requireNonNull(running.remove(id)).leave();
+    }
+
     public void stopAll() {
         stop(running.keySet().stream().mapToInt(id -> id).toArray());
     }

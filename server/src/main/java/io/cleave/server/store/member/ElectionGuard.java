@@ -43,6 +43,7 @@ final class ElectionGuard {
     private final IntervalLimiter strangerComplaints = new IntervalLimiter(EXPLAIN_EVERY);
     private int repeatedElections;
     private boolean lossAccepted;
+    private volatile boolean mayHaveAcknowledged;
     private boolean servedSinceLastElection;
     private String winnersStore = "";
     private Optional<String> olderLeader = Optional.empty();
@@ -84,6 +85,10 @@ final class ElectionGuard {
                 stock.shutdown();
             }
         };
+    }
+
+    void nowSynchronizing() {
+        mayHaveAcknowledged = true;
     }
 
     void nowServing() {
@@ -173,7 +178,11 @@ final class ElectionGuard {
             known.storeId().ifPresent(identity::othersBelongTo);
             Optional<String> twin = findTwin(own, known);
             boolean isStranger = strangers.stream().anyMatch(each -> each.id() == own.id());
-            if (twin.isEmpty() && !isStranger && mayVote(known) && succession.isAcknowledgedBy(known, own)) {
+            StartupPoll bequeathed = mayHaveAcknowledged ? known.without(known.answers()) : known.bequeathedTo(own);
+            if (twin.isEmpty()
+                    && !isStranger
+                    && (bequeathed.isConclusive() || mayVote(known))
+                    && succession.isAcknowledgedBy(known, own)) {
                 refusal.update(olderLeader);
                 if (!strangers.isEmpty() && strangerComplaints.isDue()) {
                     LOG.error("{}", describe(strangers, own));
@@ -182,7 +191,7 @@ final class ElectionGuard {
                 if (vote != null && declinesToLead(vote)) {
                     continue;
                 }
-                if (vote == null || (!isWorthRepeating(vote, known) && accept(vote, known))) {
+                if (vote == null || (!isWorthRepeating(vote, known) && accept(vote, known, bequeathed))) {
                     return vote;
                 }
                 peer.setPeerState(ServerState.LOOKING);
@@ -261,10 +270,12 @@ final class ElectionGuard {
                                 .formatted(own.id(), there, here));
     }
 
-    private boolean accept(Vote vote, StartupPoll known) throws IOException {
+    private boolean accept(Vote vote, StartupPoll known, StartupPoll bequeathed) throws IOException {
         Optional<MemberStatus> winner = askWinner(vote)
                 .filter(known::agreesWith)
-                .filter(it -> known.vouchesFor(it) || (lossAccepted && known.knowsNoBetterThan(it)));
+                .filter(it -> known.vouchesFor(it)
+                        || bequeathed.vouchesFor(it)
+                        || (lossAccepted && known.knowsNoBetterThan(it)));
         if (winner.isEmpty()) {
             LOG.info(
                     "not accepting member {} as the store's leader: it may lack commits of {}",
@@ -273,8 +284,9 @@ final class ElectionGuard {
             return false;
         }
         // A rolled-back disk has also forgotten its promise not to follow an older leader.
-        if (known.highestPromise() > peer.getAcceptedEpoch()) {
-            peer.setAcceptedEpoch(known.highestPromise());
+        long promised = Math.max(known.highestPromise(), bequeathed.highestPromise());
+        if (promised > peer.getAcceptedEpoch()) {
+            peer.setAcceptedEpoch(promised);
         }
         expect(winner.get());
         return true;

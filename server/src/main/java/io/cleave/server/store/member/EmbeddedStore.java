@@ -314,8 +314,23 @@ public final class EmbeddedStore implements Monitored, AutoCloseable {
         }
     }
 
+    /** Closes it, and then sees to it that it can come back even if another member stays away. That asks the others, and blocks. */
+    public synchronized void leave() {
+        close();
+        VerifyingPeer stopped = peer;
+        StatusExchange asking = roll;
+        if (stopped != null && asking != null && !stopped.isAlive()) {
+            stopped.standingNow()
+                    .filter(last -> last.trust() == MemberStatus.Trust.CAUGHT_UP)
+                    .ifPresent(last -> Bequests.leave(last, asking));
+        }
+    }
+
     @Override
     public synchronized void close() {
+        if (closed) {
+            return;
+        }
         closed = true;
         chores.shutdownNow();
         VerifyingPeer running = peer;

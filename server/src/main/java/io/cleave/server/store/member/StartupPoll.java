@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The answers that a starting member got, its own included, and what they allow it to do.
@@ -69,6 +70,27 @@ record StartupPoll(int members, List<MemberStatus> answers) {
         return new StartupPoll(
                 members,
                 answers.stream().filter(each -> !ignored.contains(each)).toList());
+    }
+
+    /**
+     * The running members that keep a bequest for {@code own}, and the answer of the process that left it. That stands in for the
+     * answer of {@code own} only while this has acknowledged nothing itself.
+     */
+    StartupPoll bequeathedTo(MemberStatus own) {
+        List<MemberStatus> keepers = answers.stream()
+                .filter(each -> each.id() != own.id() && each.trust() == MemberStatus.Trust.CAUGHT_UP)
+                .filter(each ->
+                        each.bequestOf(own.id()).filter(it -> it.isOpenTo(own)).isPresent())
+                .toList();
+        List<MemberStatus> lastWords = keepers.stream()
+                .map(each -> each.bequestOf(own.id()).orElseThrow().asAnswer())
+                .distinct()
+                .toList();
+        return new StartupPoll(
+                members,
+                lastWords.size() == 1
+                        ? Stream.concat(keepers.stream(), lastWords.stream()).toList()
+                        : List.of());
     }
 
     /** Whether some member that answered certainly holds every commit. */

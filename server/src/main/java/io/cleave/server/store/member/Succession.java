@@ -23,6 +23,7 @@ final class Succession {
     private final MemberIdentity identity;
     private final int self;
     private final Address here;
+    private final Bequests bequests = new Bequests();
 
     Succession(VerifyingPeer peer, StatusExchange roll, MemberIdentity identity) {
         this.peer = peer;
@@ -91,6 +92,11 @@ final class Succession {
         MemberStatus own = peer.ownStatus();
         if (own.identity().recorded() && !own.isForeignTo(other)) {
             learn(other.identity().successors());
+            synchronized (this) {
+                if (own.trust() == MemberStatus.Trust.CAUGHT_UP) {
+                    bequests.take(other, identity.successors());
+                }
+            }
         }
     }
 
@@ -136,7 +142,7 @@ final class Succession {
 
     /** Waits while connections are being cut, since an answer that names a successor says that they have been. */
     synchronized Optional<MemberStatus> standing() {
-        return peer.standingNow();
+        return peer.standingNow().map(own -> own.with(bequests.held()));
     }
 
     /**
@@ -177,6 +183,7 @@ final class Succession {
         if (changed.isEmpty()) {
             return;
         }
+        after.stream().filter(each -> changed.contains(each.id())).forEach(bequests::succeededBy);
         try {
             identity.setSuccessors(after);
         } finally {

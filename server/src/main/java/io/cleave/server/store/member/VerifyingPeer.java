@@ -393,6 +393,9 @@ final class VerifyingPeer extends QuorumPeer {
     @Override
     public void setZabState(ZabState state) {
         setInitLimit(catchUpLimit.ticksOnEntering(state, leader != null));
+        if (state == ZabState.SYNCHRONIZATION || state == ZabState.BROADCAST) {
+            guard.nowSynchronizing();
+        }
         super.setZabState(state);
         if (state == ZabState.BROADCAST) {
             if (!caughtUp) {

@@ -7,6 +7,7 @@ import static io.cleave.server.store.MemberStatus.Trust.RESTARTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.knownbugs.KnownBug;
+import io.cleave.server.store.Bequest;
 import io.cleave.server.store.MemberStatus;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -83,6 +84,31 @@ class StartupPollTest {
         KnownBug.stillShows(
                 "restarted-member-waits-for-second-zone",
                 () -> assertThat(oneZoneBack.isConclusive()).isTrue());
+    }
+
+    /** The first member has stopped, has left its bequest with some that were running, and has come back with any disk. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aBequestVouchesForNoCopyThatLacksACommit_howeverManyDisksAreBad(int members) {
+        int vouchings = 0;
+        for (List<Fate> fates : everyCombination(members)) {
+            Fate own = fates.get(0);
+            if (own.trust == null
+                    || own.trust == CAUGHT_UP
+                    || fates.stream().filter(fate -> fate.acknowledged).count() <= members / 2) {
+                continue;
+            }
+            List<Bequest> left = List.of(new Bequest(1, 1, own.acknowledged ? COMMITTED : OLD, 1, Bequest.UNCLAIMED));
+            List<MemberStatus> answers = rollCall(fates).answers().stream()
+                    .map(each -> each.id() > 1 && each.id() <= 1 + members / 2 ? each.with(left) : each)
+                    .toList();
+            StartupPoll bequeathed = new StartupPoll(members, answers).bequeathedTo(answers.get(0));
+            List<MemberStatus> vouched =
+                    answers.stream().filter(bequeathed::vouchesFor).toList();
+            assertThat(vouched).as("%s", fates).allMatch(standing -> standing.zxid() == COMMITTED);
+            vouchings += vouched.size();
+        }
+        assertThat(vouchings).isPositive();
     }
 
     @Test
