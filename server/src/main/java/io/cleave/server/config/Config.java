@@ -175,7 +175,7 @@ public final class Config {
     }
 
     public boolean flag(Setting setting) {
-        if (!text(setting).matches("true|false")) {
+        if (!text(setting).matches("(?i)true|false")) {
             throw wrong(setting);
         }
         return Boolean.parseBoolean(text(setting));

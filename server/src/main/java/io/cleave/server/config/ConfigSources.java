@@ -44,7 +44,7 @@ record ConfigSources(Map<String, String> environment) {
                 PLACEHOLDER
                         .matcher(value)
                         .replaceAll(found -> Matcher.quoteReplacement(valueOf(found.group(1), key)))));
-        if (values.getOrDefault(Setting.STORE_ID.key(), "").strip().equals(AUTO)) {
+        if (values.getOrDefault(Setting.STORE_ID.key(), "").strip().equalsIgnoreCase(AUTO)) {
             values.remove(Setting.STORE_ID.key());
             findPlaceInStore(values);
         }

@@ -55,6 +55,15 @@ class ConfigSourcesTest {
     }
 
     @Test
+    void wordsMayBeInCapitals() {
+        Config config = Config.read(
+                file, Map.of("HOSTNAME", "cleave-1", "CLEAVE_CONF_SMALL", "True", "CLEAVE_CONF_STORE_ID", "AUTO"));
+
+        assertThat(config.flag(Setting.SMALL)).isTrue();
+        assertThat(config.number(Setting.STORE_ID)).isEqualTo(2);
+    }
+
+    @Test
     void whatCouldGiveAProcessTheWrongIdentityIsRefused() {
         Map.of(
                         Map.<String, String>of(), "HOSTNAME, which isn't set",
