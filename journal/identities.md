@@ -55,7 +55,7 @@ It passed at once, so safeguards were taken out in turn, with up to 1,000 seeds,
 | a renewal is for the same identities | 16 |
 | a disallowed identity ends the account | 49 |
 | a withdrawn key ends its proofs | 71 |
-| another scope ends the account | SCOPE |
+| another scope ends the account | 16 |
 | a revoked token isn't valid | none, since a revocation also empties the token's scope and identities; `KeysTest` asserts it |
 
 Settings, PEM files, lists of revocations and key sets were also tried as editors save them, in 81 variants. `TRUE` and `AUTO` were refused, and are now taken. A key of an unknown type is passed over, as RFC 7517 asks.

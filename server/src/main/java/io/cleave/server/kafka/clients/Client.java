@@ -287,6 +287,14 @@ public final class Client {
         return mayBeLibrdkafka();
     }
 
+    /**
+     * After three refusals its producer and its admin client ask for a group's coordinator again only when some connection opens or
+     * closes. So a transaction's offsets may never be sent.
+     */
+    public boolean stopsLookingForACoordinator() {
+        return isLibrdkafka();
+    }
+
     /** Its admin client goes on sending a group's changes to the first coordinator that it found, whatever that answers. */
     public boolean keepsItsFirstCoordinator() {
         return mayBeLibrdkafka();

@@ -39,7 +39,16 @@ public final class FindCoordinatorApi {
         return request.parse(new FindCoordinatorRequestData()).keyType() == TRANSACTION;
     }
 
-    public static void handleAtNode(KafkaRequest request, Table table) {
+    /** Whether it asks for one group, and would be refused for want of an owner. */
+    static boolean findsNoOwner(KafkaRequest request, Table table) {
+        FindCoordinatorRequestData asked = request.parse(new FindCoordinatorRequestData());
+        return asked.keyType() == GROUP
+                && request.version() < FIRST_BATCHED
+                && request.home().isEmpty()
+                && ownerIn(table, asked.key()).isEmpty();
+    }
+
+    static void handleAtNode(KafkaRequest request, Table table) {
         if (isForTransactions(request)) {
             handleTransactional(request, table);
         } else {

@@ -8,13 +8,14 @@ import io.cleave.server.kafka.wire.RepeatedCommits;
 import io.cleave.server.listing.GroupShares;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 
 /** A node's side of the requests about consumer groups, for one connection. Every method is for that connection's thread. */
 public final class GroupApis {
     private final Executor thread;
-    private final Supplier<Table> tables;
+    private final OwnerlessGroups ownerless;
     private final MembershipApi membership;
     private final OffsetsApi offsets;
     private final GroupAdminApi admin;
@@ -35,7 +36,7 @@ public final class GroupApis {
             Supplier<Table> tables,
             Executor thread) {
         this.thread = thread;
-        this.tables = tables;
+        ownerless = new OwnerlessGroups(tables, CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, thread));
         GroupCalls calls = new GroupCalls(broker, relay, relay.newLine(), thread);
         membership = new MembershipApi(
                 calls,
@@ -48,7 +49,7 @@ public final class GroupApis {
     }
 
     public void findCoordinator(KafkaRequest request) {
-        inOrder(request, () -> FindCoordinatorApi.handleAtNode(request, tables.get()));
+        inOrder(request, () -> ownerless.findCoordinator(request));
     }
 
     public void join(KafkaRequest request) {

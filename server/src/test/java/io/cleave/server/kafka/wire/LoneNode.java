@@ -49,9 +49,9 @@ import io.cleave.server.kafka.fetch.FetchApi;
 import io.cleave.server.kafka.fetch.Fetcher;
 import io.cleave.server.kafka.fetch.LowWatermarks;
 import io.cleave.server.kafka.fetch.Watches;
-import io.cleave.server.kafka.group.FindCoordinatorApi;
 import io.cleave.server.kafka.group.GroupApis;
 import io.cleave.server.kafka.group.GroupRelay;
+import io.cleave.server.kafka.group.OwnerlessGroups;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.kafka.moves.Farewell;
@@ -116,8 +116,13 @@ final class LoneNode implements ConnectionHandler, Clock {
     /** Whether fetches are told that a write has only just become durable. */
     boolean isAlwaysWriting;
 
+    Table tableOfGroups = TABLE;
+
     private Table tableOfLists = TABLE;
     private final EventExecutor thread = channel.eventLoop();
+    private final OwnerlessGroups coordinators = new OwnerlessGroups(() -> tableOfGroups, task -> {
+        var unused = thread.schedule(task, 100, TimeUnit.MILLISECONDS);
+    });
     final Senders senders = new Senders();
     private final Sender sender = senders.connected();
     private final MemoryLogs logs = new MemoryLogs();
@@ -344,7 +349,7 @@ final class LoneNode implements ConnectionHandler, Clock {
             case DESCRIBE_CLUSTER -> request.on(thread, () -> admin().describeCluster(request));
             case DESCRIBE_LOG_DIRS -> request.on(thread, () -> admin().describeLogDirs(request, thread));
             case INIT_PRODUCER_ID -> CoordinatorApis.initProducerId(request);
-            case FIND_COORDINATOR -> FindCoordinatorApi.handleAtNode(request, TABLE);
+            case FIND_COORDINATOR -> coordinators.findCoordinator(request);
             default -> groups.accept(request);
         }
     }
