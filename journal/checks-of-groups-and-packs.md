@@ -16,7 +16,7 @@ Members come, go, stall and change their subscriptions while topics grow.
 | d50b53455 | `consumers seed=2` | 17 | **A group skipped the first 25 records of a topic that was made anew,** since a member's commit for the old one counted for it. |
 | e78bdbc26 | `ghosts` | moves only | All 24 groups were clean. |
 | e78bdbc26 | `anew` | none | All 8 groups skipped 42 to 53 records. |
-| e78bdbc26 | `consumers seed=1` | 17 | Members that had gone were removed within 44 s. Two records were skipped as above. One librdkafka transaction after a full restart neither ended nor failed for 86 s, which is unexplained. |
+| e78bdbc26 | `consumers seed=1` | 17 | Members that had gone were removed within 44 s. Two records were skipped as above. One librdkafka transaction after a full restart neither ended nor failed for 86 s, [probably for want of a coordinator](bugs/rdkafka-stops-looking-for-coordinator.md). |
 
 In no run did a partition have two holders, was a commit lost or taken from a former holder, or was a record copied twice.
 A static member whose leave was lost in an outage can't be replaced for a session, and its next process fails. By Kafka's rules that is right, and the check still reports it.

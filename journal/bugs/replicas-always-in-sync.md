@@ -8,6 +8,7 @@ Status: fixed.
 would have stopped the next machine while a record had two copies.
 
 **The fix.** The lease holder counts the copies every 2 s, as it does for the status, and sends the worst record's count with each answer to a heartbeat. Every partition shows that many replicas in sync.
+A new lease holder's first count reads every chain, so it waits up to 30 s for failovers.
 A shortage must be seen twice in a row, and its end shows at once. A node keeps the last count while a new lease holder has none. One that has never been told, in its first seconds or under an older lease holder, goes by the table.
 
 | option | verdict |

@@ -48,9 +48,11 @@ class ReplicasInSyncIT {
         for (Admin admin : admins) {
             await().atMost(Stock.TIMEOUT).ignoreExceptions().untilAsserted(() -> {
                 TopicPartitionInfo partition = admin.describeTopics(List.of(TOPIC))
-                        .topicNameValues()
-                        .get(TOPIC)
+                        .allTopicNames()
                         .get()
+                        .values()
+                        .iterator()
+                        .next()
                         .partitions()
                         .get(0);
                 assertThat(partition.replicas()).hasSize(3).containsAll(partition.isr());

@@ -15,6 +15,9 @@ final class CopyWatch {
     static final int UNKNOWN = 0;
     static final Duration REST = Duration.ofSeconds(2);
 
+    /** A failover may wait for good, and records are then short of copies too. */
+    static final Duration LONGEST_DELAY = Duration.ofSeconds(30);
+
     private final Clock clock;
     private final Supplier<CompletableFuture<CopyReport>> census;
     private final Executor thread;
@@ -35,8 +38,10 @@ final class CopyWatch {
         return wholeCopies;
     }
 
-    void tick() {
-        if (!isCounting && clock.nanos() - dueAtNanos >= 0) {
+    /** The first count reads every chain, so it lets failovers go first. Later ones read only the chains that have changed. */
+    void tick(boolean isFailoverPending) {
+        long delayNanos = isFailoverPending && lastCount == UNKNOWN ? LONGEST_DELAY.toNanos() : 0;
+        if (!isCounting && clock.nanos() - dueAtNanos >= delayNanos) {
             isCounting = true;
             var unused =
                     census.get().whenComplete(Bugs.guarded((report, failure) -> thread.execute(() -> counted(report))));

@@ -190,7 +190,7 @@ final class Term implements AutoCloseable {
             // Time without a store doesn't count against nodes or splits.
             if (process.store().isConnected() && process.store().trust().isAtLeast(StoreTrust.Level.CONFIRMED)) {
                 coordinator.tick();
-                copyWatch.tick();
+                copyWatch.tick(!table.evicted().isEmpty());
                 if (!writing && coordinator.shouldMakeWay(madeWayBefore)) {
                     LOG.warn("hears too few nodes to repair anything, and offers the lease to another coordinator");
                     return true;

@@ -29,15 +29,31 @@ class CopyWatchTest implements Clock {
         assertThat(after(CompletableFuture.failedFuture(new IOException()))).isEqualTo(2);
     }
 
+    @Test
+    void theFirstCountLetsFailoversGoFirst_butNotForEver() {
+        census = censusOf(3);
+        nanos += CopyWatch.LONGEST_DELAY.toNanos();
+        watch.tick(true);
+        assertThat(watch.wholeCopies()).isEqualTo(CopyWatch.UNKNOWN);
+
+        nanos += CopyWatch.REST.toNanos();
+        watch.tick(true);
+        assertThat(watch.wholeCopies()).isEqualTo(3);
+    }
+
     private int after(int fewestCopies) {
-        return after(CompletableFuture.completedFuture(new CopyReport(
-                1, fewestCopies < 3 ? 1 : 0, 0, fewestCopies, 0, List.of(), Map.of(), List.of(), 0, List.of())));
+        return after(censusOf(fewestCopies));
+    }
+
+    private static CompletableFuture<CopyReport> censusOf(int fewestCopies) {
+        return CompletableFuture.completedFuture(new CopyReport(
+                1, fewestCopies < 3 ? 1 : 0, 0, fewestCopies, 0, List.of(), Map.of(), List.of(), 0, List.of()));
     }
 
     private int after(CompletableFuture<CopyReport> count) {
         census = count;
         nanos += CopyWatch.REST.toNanos();
-        watch.tick();
+        watch.tick(false);
         return watch.wholeCopies();
     }
 
