@@ -129,3 +129,7 @@ Nothing was lost, torn, unfenced or aborted by a failover. It found that [kafkaj
 
 **Plain appends** have not been timed with and without the switch. An append read it only if it named a transactional id, and `AppendCostIT`, which limits an append's wake-ups, system calls and allocation, passes with it on.
 `workloads/extra/compare a8657150 08b3ff91 --workloads workloads/hot-split.yaml` would time them.
+
+## With everything else
+
+Transactions and the consumer protocol each had a simulation of their own. One seed in 33 of `SimulationTest` now runs both, on the same topics, beside its plain traffic, logins, relief and slow rewrites. The first 310 such seeds found nothing.

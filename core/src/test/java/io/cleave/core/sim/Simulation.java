@@ -31,6 +31,9 @@ final class Simulation {
 
     private static final int SEEDS_PER_COMPANY_RUN = 11;
 
+    /** A third of the runs with logins have them. */
+    private static final int SEEDS_PER_RUN_WITH_APPLICATIONS = 3 * SEEDS_PER_COMPANY_RUN;
+
     private Simulation() {}
 
     /** The seed of the nth run in which the policy relieves owners. */
@@ -56,7 +59,8 @@ final class Simulation {
         BackgroundFaults background = BackgroundFaults.draw(world);
         world.trace(() -> shape + " " + background);
         Cluster cluster = new Cluster(world, shape);
-        if (world.chance(0.9)) {
+        boolean isDealtOut = world.chance(0.9);
+        if (isDealtOut) {
             cluster.await("the ring is dealt out", cluster::isAtRest, Cluster.RECOVERY_BOUND);
         }
         cluster.traffic.touchAll();
@@ -98,6 +102,10 @@ final class Simulation {
         }
         Optional<CompanyClients> company =
                 seed % SEEDS_PER_COMPANY_RUN == 5 ? Optional.of(new CompanyClients(cluster)) : Optional.empty();
+        Optional<Applications> applications =
+                seed % SEEDS_PER_RUN_WITH_APPLICATIONS == 5 && isDealtOut && foundedAt == FormatLevel.newest()
+                        ? Optional.of(new Applications(cluster))
+                        : Optional.empty();
         Optional<BusyHosts> busyHosts = relieves ? Optional.of(new BusyHosts(cluster)) : Optional.empty();
         world.runFor(world.between((relieves ? 12 : 4) * SECOND, 20 * SECOND));
 
@@ -117,9 +125,11 @@ final class Simulation {
         }
         cluster.settleAndReadBack();
         company.ifPresent(CompanyClients::settle);
+        applications.ifPresent(Applications::settle);
         if (world.chance(0.5)) {
             cluster.restartEverything();
             cluster.settleAndReadBack();
+            applications.ifPresent(Applications::settle);
         }
         return new Reach(
                 cluster.moments.seen(),
