@@ -41,6 +41,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [librdkafka's deletion of a topic got NOT_CONTROLLER on a cluster without faults](bugs/rdkafka-not-controller.md) | partly fixed |
 | [A move of the controller shows to librdkafka's admin clients that never delete](bugs/gateway-closes-admins-that-never-delete.md) | open |
 | [An admin client failed after another one with the same id had touched the topic](bugs/same-id-admin-refused.md) | partly fixed |
+| [A group that keeps moving keeps an offer to a member that has unsubscribed](bugs/moving-group-keeps-an-offer.md) | open |
 | [librdkafka's transactions can fail although they have time left](bugs/rdkafka-transactions-fail-under-faults.md) | open |
 | [Java's producer keeps repeating a batch of a transaction that has timed out](bugs/timed-out-producer-spins.md) | fixed |
 | [A secure server that can't check a token yet ends a kafkajs consumer for good](bugs/starting-node-ends-kafkajs.md) | partly fixed |

@@ -17,6 +17,4 @@ There is no timer. Cleave gave that answer while the group's owner was evicted a
 | Close the connection. | A consumer gives up on its metadata after three of those. |
 | Hold every question. | A consumer's would fill the connection's places, and stop its fetches. |
 
-RESULT
-
 **Test.** `OwnerlessGroupsTest`.

@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.group.GroupRequest.Sender;
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.ring.TopicId;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.TopicInfo;
@@ -110,6 +111,30 @@ class ConsumerProtocolTest {
 
         assertThat(shares.subList(0, 14)).containsOnly(0);
         assertThat(shares).endsWith(4);
+    }
+
+    @Test
+    void alsoInAGroupThatKeepsMoving() {
+        Member member = new Member("member", "");
+        Member next = new Member("next", "");
+        while (member.partitions().isEmpty()) {
+            pass(200);
+            member.beatWith(Map.of());
+        }
+        ask(new ConsumerBeat(ID, member.sender(member.epoch), CLIENT, List.of(), null, List.of(), null, null));
+
+        for (int second = 0; second < 60; second++) {
+            if (second % 10 == 0) {
+                coordinator = new GroupCoordinator(copyOf(replayed), true, new Random(second), nowNanos);
+            }
+            pass(1000);
+            member.beatWith(Map.of());
+            next.beat();
+        }
+
+        KnownBug.stillShows(
+                "moving-group-keeps-an-offer",
+                () -> assertThat(next.partitions()).hasSize(4));
     }
 
     @Test

@@ -22,8 +22,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -80,17 +80,33 @@ class OrchestratorIT {
         }
         String asClient = "--bootstrap=%s --client-token-file=%s --timeout=1m "
                 .formatted(listOf(ports.kafkaPort()), keys.tokenFile("client"));
-        List<String> values = IntStream.range(0, 20).mapToObj(i -> "order-" + i).toList();
-        cleave("topic produce " + asClient + "orders " + String.join(" ", values));
+        List<String> values = new ArrayList<>(List.of("first"));
+        cleave("topic produce " + asClient + "orders first");
+        cleave("split start busiest --isolate=orders --wait --timeout=1m");
 
-        for (int pod : PODS) {
-            loseWithItsDisk(pod);
-            start(pod);
-            awaitRollable(pod);
+        var roll = new FutureTask<Boolean>(() -> {
+            for (int pod : PODS) {
+                loseWithItsDisk(pod);
+                start(pod);
+                awaitRollable(pod);
+            }
+            return true;
+        });
+        new Thread(roll, "roll").start();
+        try {
+            while (!roll.isDone()) {
+                String value = "order-" + values.size();
+                cleave("topic produce " + asClient + "orders " + value);
+                values.add(value);
+            }
+        } finally {
+            roll.get();
         }
 
         cleave("found --timeout=2m " + String.join(" ", members));
-        assertThat(cleave("topic consume " + asClient + "orders").lines()).containsSubsequence(values);
+        assertThat(cleave("topic consume " + asClient + "orders").lines())
+                .filteredOn(values::contains)
+                .containsExactlyElementsOf(values);
         for (int pod : PODS) {
             loseWithItsDisk(pod);
         }
