@@ -32,8 +32,13 @@ public final class OwnLog {
      */
     private static final int BUSY_BUFFER_BYTES = (4 << 20) + 1;
 
-    /** With this many writes unanswered the disks are the limit, so waiting for a larger entry costs nothing. */
-    private static final int MAX_PARTIAL_ENTRIES_IN_FLIGHT = 3;
+    /**
+     * With so many writes unanswered the disks or the way to them are slow, so further ones come after ever longer gaps. Waiting for
+     * an answer instead would add a whole write to the appends that have waited longest.
+     */
+    private static final int PROMPT_ENTRIES_IN_FLIGHT = 3;
+
+    private static final int MAX_PARTIAL_ENTRIES_IN_FLIGHT = 8;
 
     /** A check that takes this much longer than a linger is followed by a write, which finds out what is wrong with the bookies. */
     private static final long CHECK_PATIENCE_NANOS = Duration.ofMillis(10).toNanos();
@@ -324,9 +329,13 @@ public final class OwnLog {
     }
 
     private long nextWriteNanos() {
-        return inFlight.size() < MAX_PARTIAL_ENTRIES_IN_FLIGHT
-                ? lastCutNanos + schedule.gapNanos(open.size(), !inFlight.isEmpty())
-                : Long.MAX_VALUE;
+        if (inFlight.size() >= MAX_PARTIAL_ENTRIES_IN_FLIGHT) {
+            return Long.MAX_VALUE;
+        }
+        long backoff = inFlight.size() < PROMPT_ENTRIES_IN_FLIGHT
+                ? 0
+                : (lastCutNanos - inFlight.element().sinceNanos()) / (PROMPT_ENTRIES_IN_FLIGHT - 1);
+        return lastCutNanos + Math.max(backoff, schedule.gapNanos(open.size(), !inFlight.isEmpty()));
     }
 
     public boolean isFull() {

@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator;
 
+import io.cleave.core.metrics.RoundTrip;
 import io.cleave.core.coordinator.ScriptedCluster.Actor;
 import io.cleave.core.metrics.Stages;
 import io.cleave.core.metrics.Strain;
@@ -30,6 +31,9 @@ final class NoisyCluster {
     double hotRate = 45_000;
     double capacity = 70_000;
     double rateOfEachNode = 640;
+
+    /** Whether the hot range's writers are so many that a busy owner names relays. */
+    boolean hasManyWriters;
 
     // Of the hot appends so far.
     private double appends;
@@ -93,6 +97,10 @@ final class NoisyCluster {
         return stage.table.splits();
     }
 
+    boolean hasRelays(int node) {
+        return hasManyWriters && rates[node] > 0.75 * ScriptedCluster.RELAY_ABOVE;
+    }
+
     double stolenFrom(int node) {
         return stolenCores[node % stolenCores.length];
     }
@@ -115,7 +123,7 @@ final class NoisyCluster {
         stage.nodes.get(node).timings = new Timings(
                 new Stages(0, queue, 2000 + stall, 500, stall),
                 List.of(),
-                List.of(),
+                hasRelays(node) ? List.of(new RoundTrip((node + 1) % rates.length, 1000)) : List.of(),
                 new Strain(busyPercent, queue, stall));
     }
 }

@@ -73,13 +73,26 @@ class OwnLogTest implements Clock, Logs.Writer {
 
     @Test
     void aHandOverIsWrittenAtOnceHoweverManyWritesAreUnanswered() {
-        for (int write = 0; write < 3; write++) {
+        for (int write = 0; write < 8; write++) {
             log.flushEntry();
         }
         request();
         assertThat(log.dueAtNanos()).isEqualTo(Long.MAX_VALUE);
         log.expedite();
         assertThat(log.dueAtNanos()).isEqualTo(nanos);
+    }
+
+    @Test
+    void whileNoWriteIsAnsweredFurtherOnesComeAfterLongerGaps() {
+        List<Long> gapsMicros = new ArrayList<>();
+        log.flushEntry();
+        for (request(); log.dueAtNanos() != Long.MAX_VALUE; request()) {
+            gapsMicros.add((log.dueAtNanos() - nanos) / 1000);
+            nanos = log.dueAtNanos();
+            log.flushEntry();
+        }
+
+        assertThat(gapsMicros).containsExactly(5000L, 5000L, 5000L, 7500L, 11_250L, 16_875L, 25_312L);
     }
 
     @Test

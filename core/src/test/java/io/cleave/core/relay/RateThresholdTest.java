@@ -17,6 +17,15 @@ class RateThresholdTest {
     }
 
     @Test
+    void soIsOneThatOnlyMakesUpForALongStall() {
+        assertThat(after(200, 6_000, false)).isFalse();
+        assertThat(after(10, 0, false)).isFalse();
+        assertThat(after(1, 36_000, false)).isFalse();
+        assertThat(after(1, 36_000, false)).isFalse();
+        assertThat(after(2, 36_000, false)).as("beyond what was missing").isTrue();
+    }
+
+    @Test
     void aSurgeCountsInItsFirstPeriod() {
         assertThat(after(1, 45_000, false)).isTrue();
     }

@@ -15,10 +15,13 @@ final class Outbox {
     private static final int BACKLOG_TOPICS = 64;
     /** One in the entry that the owner is writing, and one in the entry that it is filling. */
     private static final int PROMPT_REQUESTS = 2;
-    /** Round trips are counted in lingers. A node is slow beyond the first, and the second bounds the gap. */
+    /** In lingers. A node is slow beyond the first, unless it is far away, and the second bounds by how much. */
     private static final int PROMPT_ROUND_TRIP = 5;
 
-    private static final int SLOWEST_ROUND_TRIP = 15;
+    private static final int MOST_SLOWNESS = 10;
+
+    /** A request with more appends than this waits for proportionally less. */
+    private static final double FEW_APPENDS = 2;
 
     /** What a connection to a node is for. */
     enum Lane {
@@ -37,6 +40,7 @@ final class Outbox {
     private final RequestWindow window = new RequestWindow();
     private long lastSentNanos = Long.MIN_VALUE;
     private long roundTripNanos;
+    private double usualAppends;
     private List<HashRange> hot = List.of();
     private boolean urgent;
     private boolean direct = true;
@@ -97,10 +101,15 @@ final class Outbox {
 
     /**
      * A thousand clients can swamp a node with one request each, as they do an heir before it has named relays. Only
-     * waiting makes their requests fewer. It gains little once a request is well filled.
+     * waiting makes their requests fewer. A busy writer's are few among them, and would keep many appends waiting.
      */
     private long slownessNanos(long lingerNanos) {
-        return 2 * (roundTripNanos - PROMPT_ROUND_TRIP * lingerNanos);
+        long slowness = Math.min(MOST_SLOWNESS * lingerNanos, roundTripNanos - promptNanos(lingerNanos));
+        return (long) (2 * slowness * FEW_APPENDS / Math.max(FEW_APPENDS, usualAppends));
+    }
+
+    private long promptNanos(long lingerNanos) {
+        return Math.max(PROMPT_ROUND_TRIP * lingerNanos, 3 * window.shortestRoundTripNanos() / 2);
     }
 
     boolean canSend() {
@@ -131,6 +140,7 @@ final class Outbox {
     /** Puts one batch from each of the first queues on the flight, which must be sent unless it stays empty. */
     void load(InFlightRequest flight, long wallMillis) {
         int bytes = 0;
+        int appends = 0;
         int requeued = 0;
         if (backoff.isProbing()) {
             window.startSlowly();
@@ -145,6 +155,7 @@ final class Outbox {
                 Batch batch = queue.send(flight, wallMillis);
                 flight.batches().add(batch);
                 bytes += batch.maxBytes();
+                appends += batch.appends.size();
             }
             if (unfinished == null && window.sharesBacklog() && queue.hasFullBatchWaiting() && queue.canSend()) {
                 unfinished = queue;
@@ -162,6 +173,7 @@ final class Outbox {
         urgent &= !queues.isEmpty();
         if (bytes > 0) {
             window.sent();
+            usualAppends += (appends - usualAppends) / 4;
             direct = flight.via() == null;
             lastSentNanos = flight.sentAtNanos();
         }
@@ -169,7 +181,8 @@ final class Outbox {
 
     /** @param isOwnDelay see {@link RequestWindow#ended} */
     void flightEnded(long tookNanos, long lingerNanos, boolean isOwnDelay) {
-        roundTripNanos += (Math.min(tookNanos, SLOWEST_ROUND_TRIP * lingerNanos) - roundTripNanos) / 4;
         window.ended(tookNanos, isOwnDelay);
+        long slowest = promptNanos(lingerNanos) + MOST_SLOWNESS * lingerNanos;
+        roundTripNanos += (Math.min(tookNanos, slowest) - roundTripNanos) / 4;
     }
 }

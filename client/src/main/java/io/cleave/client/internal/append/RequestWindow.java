@@ -47,6 +47,11 @@ final class RequestWindow {
         return unanswered;
     }
 
+    /** It is 0 before the first answer. */
+    long shortestRoundTripNanos() {
+        return shortestRoundTripNanos == Long.MAX_VALUE ? 0 : shortestRoundTripNanos;
+    }
+
     boolean hasRoom() {
         return unanswered < size;
     }

@@ -53,6 +53,7 @@ final class AutoMergePlanner {
     private final SlowNodes slowNodes;
     private final PartitionLoads loads;
     private final MemoryPlanner memory;
+    private final RelayedOwners relayed;
 
     /** Each pair goes by its lower partition. */
     private final ConditionTimers streaks = new ConditionTimers();
@@ -68,7 +69,8 @@ final class AutoMergePlanner {
     private final Queue<Split> started = new ArrayDeque<>();
     private boolean hasInherited;
 
-    AutoMergePlanner(int leastLoad, TermClock time, SlowNodes slowNodes, PartitionLoads loads, MemoryPlanner memory) {
+    AutoMergePlanner(int leastLoad, TermClock time, SlowNodes slowNodes, PartitionLoads loads, MemoryPlanner memory, RelayedOwners relayed) {
+        this.relayed = relayed;
         this.memory = memory;
         this.leastLoad = leastLoad;
         this.time = time;
@@ -94,6 +96,7 @@ final class AutoMergePlanner {
                     && seededRange(lower.range().first(), table)
                             == seededRange(upper.range().last(), table)) {
                 boolean cold = isCold(lower, upper, table)
+                        && relayed.mayMerge(lower, upper)
                         && !policy.isPinned(lower.range())
                         && !policy.isPinned(upper.range());
                 // A merge is never urgent, so any warmth starts the wait again.

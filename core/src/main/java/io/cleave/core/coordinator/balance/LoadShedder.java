@@ -130,7 +130,7 @@ final class LoadShedder {
         for (Trouble each : found) {
             Partition busiest = busiestOf(each.owner(), index);
             Trouble trouble = each.isBehind() && troubles.hasSoared(busiest) ? each.spreadWidely() : each;
-            if (trouble.ways() > 1 || trouble.isBehind() || isWorthAMove(busiest, LEAST_SHARE)) {
+            if (trouble.ways() > 1 || trouble.isBehind() || isWorthAMove(busiest, LEAST_SHARE, index)) {
                 look = look == null ? new Look(index, isResting) : look;
                 reliefs.add(look.relieve(trouble, busiest));
             }
@@ -178,8 +178,21 @@ final class LoadShedder {
                 Math.min(2 * loads.totalOf(partition), loads.steady().of(partition)));
     }
 
-    private boolean isWorthAMove(Partition partition, double share) {
-        return loadOf(partition) >= Math.max(leastLoad, share * loads.totalRate());
+    /** The pieces of one seeded range count together, since its writers wait no less for its having been divided. */
+    private boolean isWorthAMove(Partition partition, double share, TableIndex index) {
+        if (loadOf(partition) < leastLoad) {
+            return false;
+        }
+        int seeded = index.table().snapshot().seededPartitions();
+        HashRange whole = HashRange.evenShare(
+                HashRange.evenShareOf(partition.range().first(), seeded), seeded);
+        Partition piece = index.table().partitionOf(whole.first());
+        double load = loadOf(piece);
+        while (piece.range().last() < whole.last()) {
+            piece = index.table().partitionOf(piece.range().last() + 1);
+            load += loadOf(piece);
+        }
+        return load >= share * loads.totalRate();
     }
 
     /** One look's remedies, each of which counts what those before it have given away. */
@@ -220,7 +233,7 @@ final class LoadShedder {
             if (isResting.test(busiest)) {
                 return Relief.none(facts + ", but the last attempt hasn't gone through");
             }
-            if (changesLeft < (isWorthAMove(busiest, GREAT_SHARE) ? 1 : CHANGES_IN_A_ROW / 2.0)) {
+            if (changesLeft < (isWorthAMove(busiest, GREAT_SHARE, index) ? 1 : CHANGES_IN_A_ROW / 2.0)) {
                 return Relief.none(facts + ", but so much has been moved lately that it must wait");
             }
             Chase chase = chases.get(busiest.range());

@@ -51,6 +51,7 @@ public final class PolicyRunner {
     private final AutoSplitPlanner hot;
     private final HotNodePlanner hotNodes;
     private final MemoryPlanner memory;
+    private final RelayedOwners relayed;
     private final AutoMergePlanner cold;
     private final LoadShedder shedder;
     private final Queue<LoadShedder.Relief> passes = new ArrayDeque<>();
@@ -86,7 +87,8 @@ public final class PolicyRunner {
         hotNodes = new HotNodePlanner(loads, rebalancer.overloaded);
         shedder = new LoadShedder(settings.relieveAbove(), time, failureDetector, loads, rebalancer.overloaded);
         memory = new MemoryPlanner(time, failureDetector, loads);
-        cold = new AutoMergePlanner(settings.relieveAbove(), time, failureDetector.slowNodes, loads, memory);
+        relayed = new RelayedOwners(settings.relayAbove(), failureDetector, loads);
+        cold = new AutoMergePlanner(settings.relieveAbove(), time, failureDetector.slowNodes, loads, memory, relayed);
     }
 
     public void tick(TableIndex index) {
@@ -125,6 +127,7 @@ public final class PolicyRunner {
             }
             if (settings.relievesIn(table)) {
                 reasons.addAll(act(memory.look(index), index));
+                reasons.addAll(act(relayed.look(index, passedMs), index));
             }
             reasons.addAll(act(cold.look(index, passedMs), index));
         }

@@ -43,6 +43,8 @@ public final class Placement {
 
     private static final double WEIGHT_OF_NOISE = 0.5;
 
+    private static final int TIMES_THE_MEAN_TO_STAND_OUT = 3;
+
     /** For about so long after a node has joined, its JVM is still compiling. */
     private static final long COLD_MS = 30_000;
 
@@ -159,14 +161,20 @@ public final class Placement {
     }
 
     /**
-     * Where a child should go. A machine that has none of its siblings is worth up to half the child's own weight,
+     * Where a child should go. A machine that has none of its siblings, and no other such load, is worth up to half the child's own weight,
      * since nodes on one machine share its disks and its network. So is sparing a follower, which would have to be replaced.
      * An idle machine is worth as much again, against one with no CPU to spare: a destination takes on thousands of appends a
      * second at once, and they wait whenever its threads wait for a core. A node whose code has been compiled is worth the child's whole weight.
      * One that causes waits is chosen only if each other node carries about twice that weight more.
      */
     public Optional<Member> destination(Member source, List<Member> siblings, double weight, long bytes) {
-        Set<String> taken = Stream.concat(Stream.of(source), siblings.stream())
+        double standsOut = Math.max(
+                weight / 2,
+                TIMES_THE_MEAN_TO_STAND_OUT
+                        * fit.stream().mapToDouble(this::weightOf).average().orElse(0));
+        Set<String> taken = Stream.of(
+                        Stream.of(source), siblings.stream(), fit.stream().filter(node -> weightOf(node) > standsOut))
+                .flatMap(members -> members)
                 .map(member -> member.info().machine())
                 .collect(Collectors.toSet());
         Optional<Member> chosen = destinationsWithRoom(source, bytes)

@@ -95,6 +95,12 @@ public final class SlowNodes {
         return leastNoise - usualNoise;
     }
 
+    /** Whether its writers have been coming through relays. */
+    public boolean hasRelays(Incarnation node) {
+        Heard last = heard.get(node);
+        return last != null && !last.timings().relays().isEmpty();
+    }
+
     public Strain strainOf(Incarnation node) {
         Heard last = heard.get(node);
         return last == null ? Strain.UNKNOWN : last.timings().strain();
