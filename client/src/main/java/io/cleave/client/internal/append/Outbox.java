@@ -108,8 +108,10 @@ final class Outbox {
         return (long) (2 * slowness * FEW_APPENDS / Math.max(FEW_APPENDS, usualAppends));
     }
 
+    /** Distance excuses only so much, since a client may never have met the node unless it was swamped. */
     private long promptNanos(long lingerNanos) {
-        return Math.max(PROMPT_ROUND_TRIP * lingerNanos, 3 * window.shortestRoundTripNanos() / 2);
+        long near = PROMPT_ROUND_TRIP * lingerNanos;
+        return Math.max(near, Math.min(2 * near, 3 * window.shortestRoundTripNanos() / 2));
     }
 
     boolean canSend() {

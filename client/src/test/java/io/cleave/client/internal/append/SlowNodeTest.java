@@ -37,6 +37,36 @@ class SlowNodeTest {
     }
 
     @Test
+    void aNodeThatIsOnlyFarAwayGetsNoLongerGap() {
+        for (int i = 0; i < 20; i++) {
+            writer.append("a");
+            writer.pass(Duration.ofMillis(18));
+            writer.network.roundTrip(0);
+        }
+        int before = writer.network.requestsSent();
+        writer.append("a");
+        writer.pass(Duration.ofMillis(2));
+        writer.append("b");
+
+        assertThat(writer.network.requestsSent()).isEqualTo(before + 2);
+    }
+
+    @Test
+    void aBusyWriterSendsASlowNodeMoreThanOneRequestInTheLongerGap() {
+        int before = 0;
+        for (int millis = 0; millis < 2000; millis++) {
+            before = millis == 1000 ? writer.network.requestsSent() : before;
+            writer.append("topic-" + millis % 20);
+            writer.pass(Duration.ofMillis(1));
+            for (int request = 0; millis % 50 == 0 && request < 10; request++) {
+                writer.network.roundTrip(0);
+            }
+        }
+
+        assertThat(writer.network.requestsSent() - before).isBetween(40, 200);
+    }
+
+    @Test
     void aWellFilledRequestDoesNotWaitOutTheLongerGap() {
         for (int i = 0; i < 20; i++) {
             writer.append("a");
