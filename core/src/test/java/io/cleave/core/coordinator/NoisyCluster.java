@@ -1,5 +1,7 @@
 package io.cleave.core.coordinator;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.cleave.core.metrics.RoundTrip;
 import io.cleave.core.coordinator.ScriptedCluster.Actor;
 import io.cleave.core.metrics.Stages;
@@ -34,6 +36,9 @@ final class NoisyCluster {
 
     /** Whether the hot range's writers are so many that a busy owner names relays. */
     boolean hasManyWriters;
+
+    /** Further hot ranges, with their rates. */
+    final Map<HashRange, Double> otherHeat = new HashMap<>();
 
     // Of the hot appends so far.
     private double appends;
@@ -105,8 +110,13 @@ final class NoisyCluster {
         return stolenCores[node % stolenCores.length];
     }
 
-    private double rateOf(Partition partition) {
+    double rateOf(Partition partition) {
         double share = partition.range().share();
+        for (Map.Entry<HashRange, Double> heat : otherHeat.entrySet()) {
+            if (heat.getKey().contains(partition.range().first())) {
+                return heat.getValue() * share / heat.getKey().share();
+            }
+        }
         return hot.contains(partition.range().first())
                 ? hotRate * share / hot.share()
                 : rateOfEachNode * backlogs.length * share;

@@ -1,5 +1,8 @@
 package io.cleave.core.coordinator;
 
+import io.cleave.core.ring.HashRange;
+import java.util.stream.Collectors;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.OperatorRequest;
@@ -164,6 +167,35 @@ class SheddingTest {
         }
 
         assertThat(cluster.stage.commits).anyMatch(commit -> commit.why().contains("its load is climbing"));
+    }
+
+    @Test
+    void heatThatMovesOnIsSpreadOverAllNodesWhileTheyStillReportTheOldHeat() {
+        cluster = new NoisyCluster(9, 3);
+        HashRange next = cluster.stage.ownedBy(4).get(0).range();
+        cluster.otherHeat.put(next, 7500.0);
+        cluster.hotRate = 7500;
+        cluster.run(35_000);
+        for (int step = 0; step < 150; step++) {
+            cluster.hotRate = Math.min(400_000, cluster.hotRate + 7000);
+            cluster.run(100);
+        }
+        Map<Partition, Double> old = cluster.hotPartitions().stream()
+                .filter(hot -> hot.owner().node() != 4)
+                .collect(Collectors.toMap(hot -> hot, cluster::rateOf));
+
+        cluster.hotRate = 7500;
+        cluster.stage.heatOf = partition -> old.getOrDefault(partition, cluster.rateOf(partition));
+        for (int step = 0; step < 12; step++) {
+            cluster.otherHeat.merge(next, 7000.0, Double::sum);
+            cluster.run(100);
+            assertThat(cluster.hasBacklog()).isFalse();
+        }
+        assertThat(cluster.stage.table.partitions())
+                .filteredOn(piece -> next.contains(piece.range().first()))
+                .extracting(Partition::owner)
+                .hasSize(8)
+                .doesNotHaveDuplicates();
     }
 
     @Test

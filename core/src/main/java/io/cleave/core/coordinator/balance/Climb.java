@@ -1,7 +1,7 @@
 package io.cleave.core.coordinator.balance;
 
 /**
- * Whether one node's load has reached a new height in report after report. A single jump shows in two reports at most, and is no climb.
+ * Whether a node's or a partition's load has reached a new height in report after report. A single jump shows in two reports at most, and is no climb.
  * One low report doesn't end a climb, since a node that is held up reports little and then much.
  */
 final class Climb {
@@ -44,8 +44,8 @@ final class Climb {
         return rises >= STEADY_RISES && !hasPaused;
     }
 
-    /** By what the load will have been multiplied by then, if it goes on like this. */
-    double factorAfter(long millis) {
-        return isSteady() ? 1 + (double) millis * Math.min(slope, earlierSlope) / latest : 1;
+    /** What each millisecond adds to the load, if it goes on like this. */
+    double slope() {
+        return isSteady() ? Math.min(slope, earlierSlope) : 0;
     }
 }

@@ -129,7 +129,7 @@ final class LoadShedder {
         Look look = null;
         for (Trouble each : found) {
             Partition busiest = busiestOf(each.owner(), index);
-            Trouble trouble = each.isBehind() && troubles.hasSoared(busiest) ? each.spreadWidely() : each;
+            Trouble trouble = troubles.hasSoared(busiest) && (each.isBehind() || each.isClimbing()) ? each.spreadWidely() : each;
             if (trouble.ways() > 1 || trouble.isBehind() || isWorthAMove(busiest, LEAST_SHARE, index)) {
                 look = look == null ? new Look(index, isResting) : look;
                 reliefs.add(look.relieve(trouble, busiest));
@@ -247,7 +247,8 @@ final class LoadShedder {
                 return Relief.none(facts + ", but that has just been moved in vain");
             }
             // With as much again beside it, a partition is a fair share to give away.
-            boolean movesWhole = (trouble.ways() == 1 || 2 * loadOf(busiest) <= trouble.load()) && !isChased;
+            boolean isFairShare = 2 * loadOf(busiest) <= trouble.load() && !troubles.hasSoared(busiest);
+            boolean movesWhole = (trouble.ways() == 1 || isFairShare) && !isChased;
             if (open != null && open.kind() != Split.Kind.REBALANCE) {
                 return relieveInSplit(trouble, busiest, open, facts, movesWhole || (trouble.isSlow() && !isChased));
             }
@@ -293,7 +294,8 @@ final class LoadShedder {
                 long others = trouble.ways() < Troubles.MOST_WAYS
                         ? 0
                         : placement.lightestFirst().stream()
-                                .filter(node -> placement.weightOf(node) < loadOf(partition) / 2)
+                                .filter(node -> node.id() != trouble.owner().id()
+                                        && (placement.weightOf(node) < loadOf(partition) / 2 || troubles.hasCpuToSpare(node)))
                                 .count();
                 if (Math.max(able.size(), others) >= ways - 1) {
                     takers.removeAll(List.copyOf(able.subList(0, Math.min(able.size(), ways - 1))));

@@ -9,15 +9,16 @@ import io.cleave.core.table.Member;
  * @param ways into how many parts its load should be divided; 1 if it is the machine's fault, and any quick node could take it all
  * @param isBehind whether its appends queue
  * @param isSlow whether its machine causes waits
+ * @param isClimbing whether its load is about to fill it
  * @param forMs how long it has had trouble of any kind
  */
-record Trouble(Member owner, double load, String words, int ways, boolean isBehind, boolean isSlow, long forMs) {
+record Trouble(Member owner, double load, String words, int ways, boolean isBehind, boolean isSlow, boolean isClimbing, long forMs) {
     /** Whether it keeps up with its load, and has CPU to spare. */
     boolean isOnlySlow() {
         return !isBehind && ways == 1;
     }
 
     Trouble spreadWidely() {
-        return new Trouble(owner, load, words, Troubles.MOST_WAYS, isBehind, isSlow, forMs);
+        return new Trouble(owner, load, words, Troubles.MOST_WAYS, isBehind, isSlow, isClimbing, forMs);
     }
 }

@@ -81,6 +81,13 @@ final class Troubles {
 
     private static final class Watch {
         final Climb climb = new Climb();
+
+        /** By partition. The node's sum hides a climb while the heat leaves another of its partitions. */
+        Map<Long, Climb> climbs = Map.of();
+
+        /** What each millisecond adds to its load, as a share of that. */
+        double growth;
+
         long troubledSince = NEVER;
         long troubledAt;
         boolean isBehind;
@@ -100,6 +107,7 @@ final class Troubles {
     private int coldNodes;
     private int risenNodes;
     private int busyNodes;
+    private int climbingNodes;
 
     Troubles(int leastLoad, TermClock time, FailureDetector failureDetector, PartitionLoads loads) {
         this.leastLoad = leastLoad;
@@ -124,7 +132,7 @@ final class Troubles {
             if (Math.max(load.latest(), load.steady()) >= leastLoad) {
                 Watch watch =
                         next.computeIfAbsent(owner.incarnation(), self -> watches.getOrDefault(self, new Watch()));
-                watch.climb.add(load.latest(), time.now());
+                followClimbs(watch, load, index.ownedBy(owner.incarnation()));
                 Trouble trouble = judge(owner, watch, load, node.stages(), waits.usual());
                 if (trouble != null) {
                     troubles.add(trouble);
@@ -136,12 +144,28 @@ final class Troubles {
         return troubles;
     }
 
+    private void followClimbs(Watch watch, SteadyLoads.OfNode load, List<Partition> owned) {
+        watch.climb.add(load.latest(), time.now());
+        double slope = watch.climb.slope();
+        Map<Long, Climb> next = new HashMap<>();
+        for (Partition partition : owned) {
+            if (loads.totalOf(partition) >= leastLoad) {
+                Climb climb = next.computeIfAbsent(partition.id(), id -> watch.climbs.getOrDefault(id, new Climb()));
+                climb.add(loads.totalOf(partition), time.now());
+                slope = hasSoared(partition) ? Math.max(slope, climb.slope()) : slope;
+            }
+        }
+        watch.climbs = next;
+        watch.growth = slope / Math.max(1, load.latest());
+    }
+
     private void sumUp(TableIndex index) {
         allLatest = 0;
         risenNodes = 0;
         nodes = 0;
         coldNodes = 0;
         busyNodes = 0;
+        climbingNodes = 0;
         for (Member member : index.table().members()) {
             if (member.live() && !member.draining()) {
                 SteadyLoads.OfNode load = loads.steady().of(member.incarnation(), index);
@@ -153,6 +177,7 @@ final class Troubles {
                 boolean isBusy = (watch != null && watch.isBehind)
                         || slowNodes.strainOf(member.incarnation()).busyPercent() >= BUSY_PERCENT;
                 busyNodes += isBusy ? 1 : 0;
+                climbingNodes += watch != null && watch.growth > 0 ? 1 : 0;
             }
         }
     }
@@ -174,8 +199,18 @@ final class Troubles {
         return load >= STANDS_OUT * allLatest / Math.max(1, nodes);
     }
 
+    /** Whether few nodes' loads climb, while most nodes are warm and have CPU left. */
+    private boolean climbsAlone() {
+        return climbingNodes <= Math.max(1, nodes / 4) && 2 * Math.max(coldNodes, busyNodes) <= nodes;
+    }
+
     private boolean isInUpheaval() {
         return 2 * coldNodes > nodes || 4 * risenNodes > 3 * nodes;
+    }
+
+    /** It is fresher than the node's load. */
+    boolean hasCpuToSpare(Member node) {
+        return slowNodes.strainOf(node.incarnation()).busyPercent() < AIM_PERCENT;
     }
 
     /** Whether it has shown any sign of trouble, however briefly. */
@@ -194,9 +229,7 @@ final class Troubles {
         Strain strain = slowNodes.strainOf(owner.incarnation());
         int busy = load.latest() >= (double) TIMES_THE_LEAST_TO_FILL * leastLoad ? strain.busyPercent() : 0;
         boolean isBehind = strain.queueMicros() > 2 * stages.logWriteMicros() + BEHIND_BEYOND_TWO_WRITES_MICROS;
-        boolean willFill = busy >= TELLING_PERCENT
-                && watch.climb.isSteady()
-                && busy * watch.climb.factorAfter(FULL_WITHIN_MS) >= 100;
+        boolean willFill = busy >= TELLING_PERCENT && watch.growth > 0 && busy * (1 + watch.growth * FULL_WITHIN_MS) >= 100;
         Cause cause = slownessOf(owner, strain, stages, usual);
         watch.isBehind = isBehind;
         if (!isBehind && !willFill && cause == null && busy < NEARLY_FULL_PERCENT) {
@@ -214,7 +247,9 @@ final class Troubles {
                                 .isPresent());
         double carried = Math.max(load.latest(), load.steady());
         long proofMs = !standsOut(carried) ? ORDINARY_PROOF_MS : willFill ? 0 : isFelt ? PROOF_MS : LONG_PROOF_MS;
-        if (forMs < (isInUpheaval() ? UPHEAVAL_PROOF_MS : proofMs)) {
+        // The others' loads are up to a second old, and may be those of a heat that has come here since.
+        boolean isUrgent = willFill && climbsAlone();
+        if (!isUrgent && forMs < (isInUpheaval() ? UPHEAVAL_PROOF_MS : proofMs)) {
             return null;
         }
         String words = willFill
@@ -225,14 +260,14 @@ final class Troubles {
                                 ? cause.words()
                                 : "%d%% of its CPU is in use".formatted(busy);
         int ways = waysFor(load, watch, busy, willFill, cause);
-        return new Trouble(owner, carried, words, ways, isBehind, cause != null, forMs);
+        return new Trouble(owner, carried, words, ways, isBehind, cause != null, willFill, forMs);
     }
 
     private static int waysFor(
             SteadyLoads.OfNode load, Watch watch, int busy, boolean willFill, @Nullable Cause cause) {
         double rise = load.latest() / Math.max(1, load.steady());
         boolean isTelling = busy >= TELLING_PERCENT;
-        int needed = (int) Math.ceil(busy * watch.climb.factorAfter(PLANNED_FOR_MS) / AIM_PERCENT);
+        int needed = (int) Math.ceil(busy * (1 + watch.growth * PLANNED_FOR_MS) / AIM_PERCENT);
         int ways = willFill || busy >= BUSY_PERCENT ? Math.max(watch.isBehind ? WAYS_IF_BEHIND : 2, needed) : 1;
         if (isTelling && rise > SOARED) {
             ways = Math.max(ways, rise > SOARED * SOARED || watch.isBehind ? MOST_WAYS : WAYS_IF_BEHIND);

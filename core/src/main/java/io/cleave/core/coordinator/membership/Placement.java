@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator.membership;
 
+import java.util.function.Predicate;
 import io.cleave.core.coordinator.state.PartitionLoads;
 import io.cleave.core.coordinator.state.TableIndex;
 import io.cleave.core.table.Child;
@@ -168,6 +169,17 @@ public final class Placement {
      * One that causes waits is chosen only if each other node carries about twice that weight more.
      */
     public Optional<Member> destination(Member source, List<Member> siblings, double weight, long bytes) {
+        return destination(source, siblings, weight, bytes, member -> true);
+    }
+
+    /** The same, for a load that may still grow, so that its weight says little. No node gets two children while a quick one has none. */
+    public Optional<Member> destinationApart(Member source, List<Member> siblings, double weight, long bytes) {
+        return destination(source, siblings, weight, bytes, member -> !siblings.contains(member) && !isSlow(member))
+                .or(() -> destination(source, siblings, weight, bytes));
+    }
+
+    private Optional<Member> destination(
+            Member source, List<Member> siblings, double weight, long bytes, Predicate<Member> among) {
         double standsOut = Math.max(
                 weight / 2,
                 TIMES_THE_MEAN_TO_STAND_OUT
@@ -178,6 +190,7 @@ public final class Placement {
                 .map(member -> member.info().machine())
                 .collect(Collectors.toSet());
         Optional<Member> chosen = destinationsWithRoom(source, bytes)
+                .filter(among)
                 .min(Comparator.comparingDouble(member -> weightOf(member)
                         + weight
                                 / 2

@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator.split;
 
+import io.cleave.core.table.Policy;
 import io.cleave.core.coordinator.membership.FailureDetector;
 import io.cleave.core.coordinator.membership.Placement;
 import io.cleave.core.coordinator.request.Cut;
@@ -131,9 +132,11 @@ public final class SplitPlanner {
                 .sorted(Comparator.comparingDouble((Slice each) -> each.load().total())
                         .reversed())
                 .toList()) {
+            Member source = index.memberOf(parent.owner());
             Member member = followerFor(piece, chosen)
-                    .or(() -> placement.destination(
-                            index.memberOf(parent.owner()), chosen, weightOf(piece), heapBytesOf(piece)))
+                    .or(() -> request.terms().requestedBy().equals(Policy.NAME) && !chosen.isEmpty()
+                            ? placement.destinationApart(source, chosen, weightOf(piece), heapBytesOf(piece))
+                            : placement.destination(source, chosen, weightOf(piece), heapBytesOf(piece)))
                     .orElseThrow(() -> noDestination(piece));
             chosen.add(member);
             destinations.put(piece, member.incarnation());
