@@ -1,9 +1,7 @@
 package io.cleave.core.coordinator;
 
-import java.util.HashMap;
-import java.util.Map;
-import io.cleave.core.metrics.RoundTrip;
 import io.cleave.core.coordinator.ScriptedCluster.Actor;
+import io.cleave.core.metrics.RoundTrip;
 import io.cleave.core.metrics.Stages;
 import io.cleave.core.metrics.Strain;
 import io.cleave.core.metrics.Timings;
@@ -13,7 +11,9 @@ import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Split;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**

@@ -1,11 +1,9 @@
 package io.cleave.core.coordinator;
 
-import io.cleave.core.ring.HashRange;
-import java.util.stream.Collectors;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
@@ -17,6 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -69,7 +69,13 @@ final class AutoMergePlanner {
     private final Queue<Split> started = new ArrayDeque<>();
     private boolean hasInherited;
 
-    AutoMergePlanner(int leastLoad, TermClock time, SlowNodes slowNodes, PartitionLoads loads, MemoryPlanner memory, RelayedOwners relayed) {
+    AutoMergePlanner(
+            int leastLoad,
+            TermClock time,
+            SlowNodes slowNodes,
+            PartitionLoads loads,
+            MemoryPlanner memory,
+            RelayedOwners relayed) {
         this.relayed = relayed;
         this.memory = memory;
         this.leastLoad = leastLoad;

@@ -129,7 +129,8 @@ final class LoadShedder {
         Look look = null;
         for (Trouble each : found) {
             Partition busiest = busiestOf(each.owner(), index);
-            Trouble trouble = troubles.hasSoared(busiest) && (each.isBehind() || each.isClimbing()) ? each.spreadWidely() : each;
+            Trouble trouble =
+                    troubles.hasSoared(busiest) && (each.isBehind() || each.isClimbing()) ? each.spreadWidely() : each;
             if (trouble.ways() > 1 || trouble.isBehind() || isWorthAMove(busiest, LEAST_SHARE, index)) {
                 look = look == null ? new Look(index, isResting) : look;
                 reliefs.add(look.relieve(trouble, busiest));
@@ -184,8 +185,8 @@ final class LoadShedder {
             return false;
         }
         int seeded = index.table().snapshot().seededPartitions();
-        HashRange whole = HashRange.evenShare(
-                HashRange.evenShareOf(partition.range().first(), seeded), seeded);
+        HashRange whole =
+                HashRange.evenShare(HashRange.evenShareOf(partition.range().first(), seeded), seeded);
         Partition piece = index.table().partitionOf(whole.first());
         double load = loadOf(piece);
         while (piece.range().last() < whole.last()) {
@@ -295,7 +296,8 @@ final class LoadShedder {
                         ? 0
                         : placement.lightestFirst().stream()
                                 .filter(node -> node.id() != trouble.owner().id()
-                                        && (placement.weightOf(node) < loadOf(partition) / 2 || troubles.hasCpuToSpare(node)))
+                                        && (placement.weightOf(node) < loadOf(partition) / 2
+                                                || troubles.hasCpuToSpare(node)))
                                 .count();
                 if (Math.max(able.size(), others) >= ways - 1) {
                     takers.removeAll(List.copyOf(able.subList(0, Math.min(able.size(), ways - 1))));

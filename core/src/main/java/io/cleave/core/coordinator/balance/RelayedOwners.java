@@ -56,7 +56,9 @@ final class RelayedOwners {
         boolean mayAsk = index.openSplits().stream().noneMatch(Split::isPolicys);
         for (Member owner : index.table().members()) {
             Incarnation node = owner.incarnation();
-            if (relayAbove > 0 && failureDetector.slowNodes.hasRelays(node) && !index.ownedBy(node).isEmpty()) {
+            if (relayAbove > 0
+                    && failureDetector.slowNodes.hasRelays(node)
+                    && !index.ownedBy(node).isEmpty()) {
                 long forMs = relayedForMs.getOrDefault(node, -passedMs) + passedMs;
                 next.put(node, forMs);
                 if (mayAsk && forMs >= LASTING_MS && batchesOf(owner, index) > AIM * relayAbove) {

@@ -12,7 +12,15 @@ import io.cleave.core.table.Member;
  * @param isClimbing whether its load is about to fill it
  * @param forMs how long it has had trouble of any kind
  */
-record Trouble(Member owner, double load, String words, int ways, boolean isBehind, boolean isSlow, boolean isClimbing, long forMs) {
+record Trouble(
+        Member owner,
+        double load,
+        String words,
+        int ways,
+        boolean isBehind,
+        boolean isSlow,
+        boolean isClimbing,
+        long forMs) {
     /** Whether it keeps up with its load, and has CPU to spare. */
     boolean isOnlySlow() {
         return !isBehind && ways == 1;

@@ -229,7 +229,8 @@ final class Troubles {
         Strain strain = slowNodes.strainOf(owner.incarnation());
         int busy = load.latest() >= (double) TIMES_THE_LEAST_TO_FILL * leastLoad ? strain.busyPercent() : 0;
         boolean isBehind = strain.queueMicros() > 2 * stages.logWriteMicros() + BEHIND_BEYOND_TWO_WRITES_MICROS;
-        boolean willFill = busy >= TELLING_PERCENT && watch.growth > 0 && busy * (1 + watch.growth * FULL_WITHIN_MS) >= 100;
+        boolean willFill =
+                busy >= TELLING_PERCENT && watch.growth > 0 && busy * (1 + watch.growth * FULL_WITHIN_MS) >= 100;
         Cause cause = slownessOf(owner, strain, stages, usual);
         watch.isBehind = isBehind;
         if (!isBehind && !willFill && cause == null && busy < NEARLY_FULL_PERCENT) {

@@ -1,6 +1,5 @@
 package io.cleave.core.coordinator.membership;
 
-import java.util.function.Predicate;
 import io.cleave.core.coordinator.state.PartitionLoads;
 import io.cleave.core.coordinator.state.TableIndex;
 import io.cleave.core.table.Child;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;

@@ -1,6 +1,5 @@
 package io.cleave.core.coordinator.split;
 
-import io.cleave.core.table.Policy;
 import io.cleave.core.coordinator.membership.FailureDetector;
 import io.cleave.core.coordinator.membership.Placement;
 import io.cleave.core.coordinator.request.Cut;
@@ -20,6 +19,7 @@ import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
+import io.cleave.core.table.Policy;
 import io.cleave.core.table.Split;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -52,17 +52,41 @@ public record CoordinatorSettings(
 
     public CoordinatorSettings followingFrom(int topics) {
         return new CoordinatorSettings(
-                nodeTimeout, grace, splitDeadline, foundingNodes, hotAbove, followAbove, topics, relieveAbove, relayAbove);
+                nodeTimeout,
+                grace,
+                splitDeadline,
+                foundingNodes,
+                hotAbove,
+                followAbove,
+                topics,
+                relieveAbove,
+                relayAbove);
     }
 
     public CoordinatorSettings relievingAbove(int load) {
         return new CoordinatorSettings(
-                nodeTimeout, grace, splitDeadline, foundingNodes, hotAbove, followAbove, followTopics, load, relayAbove);
+                nodeTimeout,
+                grace,
+                splitDeadline,
+                foundingNodes,
+                hotAbove,
+                followAbove,
+                followTopics,
+                load,
+                relayAbove);
     }
 
     public CoordinatorSettings relayingAbove(int rate) {
         return new CoordinatorSettings(
-                nodeTimeout, grace, splitDeadline, foundingNodes, hotAbove, followAbove, followTopics, relieveAbove, rate);
+                nodeTimeout,
+                grace,
+                splitDeadline,
+                foundingNodes,
+                hotAbove,
+                followAbove,
+                followTopics,
+                relieveAbove,
+                rate);
     }
 
     /** Whether slow and full owners lose load in this table. */
