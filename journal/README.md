@@ -8,7 +8,7 @@ the rejected designs that they held are gone.
 
 | about | files |
 | --- | --- |
-| the split | [the hand-over](hand-over.md), [the same under overload](overloaded-hand-over.md), [serving before rewriting](serve-before-rewriting.md), [relays](relays.md), [passing appends on after a move](passing-appends-on.md), [a hot owner that falls behind](slow-owner.md), [naming and going round slow machines](slow-machines.md), [slow syncs](slow-syncs.md), [keeping no standing queue](standing-queues.md), [shedding load by waits](shedding-load.md), [choosing the cut](choosing-the-cut.md), [the measure of load](measure-of-load.md), [keeping nodes even](even-nodes.md), [a dense cluster](dense.md), [the hash of a name](name-hash.md), [fencing and intent records](fencing-and-intent-records.md), [spreading the table](gossip.md), [memory for peers](peer-memory.md), [an idle node](idle-node.md), [real networks](real-networks.md), [splitting unasked](automatic-splits.md) |
+| the split | [the hand-over](hand-over.md), [the same under overload](overloaded-hand-over.md), [serving before rewriting](serve-before-rewriting.md), [relays](relays.md), [passing appends on after a move](passing-appends-on.md), [a hot owner that falls behind](slow-owner.md), [naming and going round slow machines](slow-machines.md), [slow syncs](slow-syncs.md), [keeping no standing queue](standing-queues.md), [shedding load by waits](shedding-load.md), [a hop less for hot appends](hop-less.md), [choosing the cut](choosing-the-cut.md), [the measure of load](measure-of-load.md), [keeping nodes even](even-nodes.md), [a dense cluster](dense.md), [the hash of a name](name-hash.md), [fencing and intent records](fencing-and-intent-records.md), [spreading the table](gossip.md), [memory for peers](peer-memory.md), [an idle node](idle-node.md), [real networks](real-networks.md), [splitting unasked](automatic-splits.md) |
 | the log | [its engine](engine.md), [bounding what is logged](bounding-what-is-logged.md), [stock BookKeeper as a second one](stock-bookkeeper.md), [a bookie's files](bookie-files.md), [reading single blocks](reading-blocks.md), [the page cache](page-cache.md), [write amplification](write-amplification.md), [one log a node](one-log-a-node.md), [its layout](log-layout.md), [batching](batching.md), [the append path](append-path.md), [what an append costs the servers](cost-of-an-append.md), [quiet nodes](quiet-nodes.md), [a lean path for Produce](lean-produce.md), [one node on a whole machine](whole-machine.md), [many readers of the same topics](fan-out.md) |
 | failures | [noticing them](failure-detection.md), [home nodes for clients that moves confuse](home-nodes.md), [shortening a failover](failover.md), [a failover in half a second](quick-failover.md), [a follower for a busy log](log-follower.md), [silent machines](silent-machines.md), [two machines at once](two-machines.md), [zones](zones.md), [unexplained runs](unexplained-runs.md), [closing logs without an evicted disk](standby-copies.md), [working over full links](full-links.md), [what the fixes cost](cost-of-correctness.md), [promises that had been narrowed](narrowed-promises.md), [a full restart](full-restart.md), [a control plane for 1,000 nodes](control-plane-at-scale.md), [an interrupted close](interrupted-close.md), [how many topics a node may hold](topic-limit.md), [stopping without one](rolling-restarts.md), [exiting when a thread fails](fail-stop.md) |
 | bad disks | [bookies](distrusting-bookies.md), [what a loss leaves](what-a-loss-leaves.md), [store members](store-disks.md), [a store that goes back](store-rollback.md), [refusing a stock ZooKeeper](own-members-only.md), [witnesses of a loss](witnesses-of-a-loss.md), [noticing a lost one](store-member-health.md), [reused addresses and missing volumes](identity.md), [repair](repair.md), [its pace](repair-pace.md), [filling a new disk](evening-disks.md), [overload and new ledgers](roll-storms.md), [knowing that a copy is whole](whole-copies.md), [torn writes](torn-writes.md) |

@@ -128,4 +128,3 @@ Its paced split was over before the link was throttled, through a bug that has s
 1. Time `slow-owner`, `kestrel-ramp` and three runs of each of the above. Try overload, a slow link and memory on real processes under faults; independent testing has covered only starved owners.
 2. When a slow owner's partition is divided, one piece stays there for a further second. Let such a split move every child.
 3. A held split's parent that is too much for any one node stays behind.
-4. Pieces with over 7,500 requests a second keep their relays, which they may not need.

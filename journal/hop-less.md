@@ -1,0 +1,42 @@
+# A hop less for hot appends
+
+## The problem
+
+At full size a typical hot append took 37 ms where a bare round trip took 6 to 7, and an ordinary second's p99 was 70 to 90 ms. That left no room for a split's second under 100 ms.
+The limit is two round trips. Hot appends made three, because of [the relay](relays.md), and waited in three queues on the way. Each of the twelve relays was also one more machine that could turn slow.
+
+## Relays
+
+| option | verdict |
+| --- | --- |
+| use relays only when the owner's CPU is short | What runs out on these machines is packets, in a tunnel's thread that the process can't see. An owner that waited for that to show would be behind by then. Not built |
+| raise `relay.above` | Right for machines with a fast network card, and wrong for these. It stays the operator's. |
+| **relays at once, and a split if they are still there after 5 s** | Chosen (`RelayedOwners`). Relays answer a surge within 50 ms and change no owner. The split removes their cost. |
+
+The pieces aim at 65% of `relay.above`, counted in batches, since those are what the owner counts. Each needs a machine of its own whose busiest node would stay under 75%, where relays are dismissed.
+Without that many machines nothing is split, since pieces that still need relays only add owners. Pieces are merged again below 50%. Kestrel's hot range becomes seven or eight pieces, on fewer machines than its relays and owners were.
+
+Three rules had assumed few pieces.
+
+- A partition needed 1% of the cluster's load to be moved off a slow machine, and half of such a piece has 0.9%. The pieces of a seeded range now count together.
+- A move avoided only its source's machine, so all pieces would have gathered on the quietest one. A machine that has such a load now counts as taken.
+- After a stall of 300 ms, a piece's burst would have turned relays on, and a thousand clients would have connected to them. `RateThreshold` now excuses what only makes up for a stall.
+
+## Waits in a row
+
+**The client.** It left a gap between two direct requests, of twice what a round trip took beyond 10 ms. That protects an heir from a thousand clients. But where a healthy round trip takes 20 ms, it added up to 20 ms for every busy writer,
+which would have been most of what the relay's hop cost. Now up to 20 ms are excused if the quickest round trip explains them, and the gap shrinks with the appends in a request, as a log's does.
+
+**The log.** With three writes unanswered, a fourth waited for the first. So the appends that met a slow round trip waited for another whole write after it. Further writes now follow after gaps of half the time since the oldest, up to eight.
+With steady delays that still settles at three or four.
+
+## A climb that follows another
+
+In `unasked` the heat leaves one range at the moment at which it begins to climb in another. Reading the rules against that showed four reasons for a late or narrow second split. `SheddingTest` has the case.
+
+| what was wrong | now |
+| --- | --- |
+| A climb was looked for in the node's sum, which falls while its piece of the old heat cools. | Each partition whose load has doubled is watched too. |
+| Nodes report a rise at once, but a fall only in their next report or two. So the new owner didn't stand out, and all loads seemed to have risen, which asks for 2 to 3 s of proof. | A climb that would fill its node needs no proof while few nodes climb and most have CPU left. |
+| For the same reason no node seemed to have room. | The CPU in use, which each heartbeat has, counts too. |
+| Children were placed by their present load, so in one run two of seven went to the same node, which had 112,000 appends a second 5 s later. | The policy's children go to different nodes while there are any. |
