@@ -22,6 +22,21 @@ Three rules had assumed few pieces.
 - A move avoided only its source's machine, so all pieces would have gathered on the quietest one. A machine that has such a load now counts as taken.
 - After a stall of 300 ms, a piece's burst would have turned relays on, and a thousand clients would have connected to them. `RateThreshold` now excuses what only makes up for a stall.
 
+## Leaving before a machine is slow
+
+With eight pieces, one machine that turns slow still decides a second's p99, and the move off it comes a second late. But the recordings show that hosts mostly take cores away over several seconds.
+We replayed them in a script that holds nine of the 50 machines, leaves any that has lost 2.5 cores, and knows the lost cores exactly.
+
+| seconds in which a held machine had lost over 2 cores, and the moves, in the two recordings | ranked by the last 60 s | 20 s | 5 s |
+| --- | --- | --- | --- |
+| leaving only slow ones | 14% (6), 26% (5) | 10% (5), 24% (5) | 11% (5), 28% (6) |
+| also the worst, if a free one has lost a core less | 14% (6), 26% (5) | 7% (5), 19% (6) | **3% (6), 11% (13)** |
+| the same, for 0.3 cores | 12% (6), 28% (9) | 4% (9), 13% (16) | 2% (27), 4% (32) |
+
+So the gain needs a short memory, where our ranking had only 20 s. `NoisyOwners` moves a hot partition if its machine's last 4 s were worse than the median machine's, and a free one is quieter by about what one lost core causes.
+With the real coordinator among scripted nodes (`NoisyOwnersTest`), that share fell from 22% to 5% and from 36% to 18%, and the seconds with over 2.5 lost cores from 9 to 2 and from 17 to 5. The changes were 6 and 10, against 6 and 7.
+These are the recordings that the rule was made for, and the model's waits follow the lost cores exactly. A partition may cause the noise itself, so its rest between two such moves doubles, and the rule needs twelve machines.
+
 ## Waits in a row
 
 **The client.** It left a gap between two direct requests, of twice what a round trip took beyond 10 ms. That protects an heir from a thousand clients. But where a healthy round trip takes 20 ms, it added up to 20 ms for every busy writer,

@@ -52,6 +52,7 @@ public final class PolicyRunner {
     private final HotNodePlanner hotNodes;
     private final MemoryPlanner memory;
     private final RelayedOwners relayed;
+    private final NoisyOwners noisy;
     private final AutoMergePlanner cold;
     private final LoadShedder shedder;
     private final Queue<LoadShedder.Relief> passes = new ArrayDeque<>();
@@ -88,6 +89,7 @@ public final class PolicyRunner {
         shedder = new LoadShedder(settings.relieveAbove(), time, failureDetector, loads, rebalancer.overloaded);
         memory = new MemoryPlanner(time, failureDetector, loads);
         relayed = new RelayedOwners(settings.relayAbove(), failureDetector, loads);
+        noisy = new NoisyOwners(settings.relieveAbove(), time, failureDetector, loads);
         cold = new AutoMergePlanner(settings.relieveAbove(), time, failureDetector.slowNodes, loads, memory, relayed);
     }
 
@@ -128,6 +130,7 @@ public final class PolicyRunner {
             if (settings.relievesIn(table)) {
                 reasons.addAll(act(memory.look(index), index));
                 reasons.addAll(act(relayed.look(index, passedMs), index));
+                reasons.addAll(act(noisy.look(index), index));
             }
             reasons.addAll(act(cold.look(index, passedMs), index));
         }

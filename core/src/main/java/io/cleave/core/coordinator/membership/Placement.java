@@ -251,7 +251,7 @@ public final class Placement {
 
     /** It is about 1 for a node that is slow now, and also tells those apart that never are. */
     double riskOf(Member member) {
-        double noise = failureDetector.slowNodes.noiseOf(member.info().machine());
+        double noise = failureDetector.slowNodes.likelyNoiseOf(member.info().machine());
         double quietest = failureDetector.slowNodes.leastNoise();
         return slownessOf(member) + WEIGHT_OF_NOISE * Math.max(0, noise - quietest);
     }

@@ -43,6 +43,7 @@ public final class SlowNodes {
     private static final double FORGOTTEN_SHARE = 0.005;
 
     private static final double NOISE_REMEMBERED_MS = 20_000;
+    private static final double RECENT_MS = 4000;
 
     /** So that one long stop doesn't outweigh all else. */
     private static final double MOST_NOISE = 2;
@@ -55,9 +56,8 @@ public final class SlowNodes {
     private final long overdueMs;
     private final Map<Incarnation, Heard> heard = new HashMap<>();
     private final Map<Integer, Double> slowShares = new HashMap<>();
-    private final Map<String, Double> noiseByMachine = new HashMap<>();
-    private double usualNoise;
-    private double leastNoise;
+    private final MachineNoise noise = new MachineNoise(NOISE_REMEMBERED_MS);
+    private final MachineNoise recentNoise = new MachineNoise(RECENT_MS);
     private Map<Incarnation, Spell> spells = Map.of();
     private List<Integer> slow = List.of();
     private ClusterWaits waits = ClusterWaits.UNKNOWN;
@@ -87,12 +87,22 @@ public final class SlowNodes {
      * ranks the machines that are never named, and is below 0 for the quickest.
      */
     public double noiseOf(String machine) {
-        return noiseByMachine.getOrDefault(machine, usualNoise) - usualNoise;
+        return noise.of(machine);
     }
 
-    /** The same, of the quickest machine. */
+    /** The same, over the last few seconds only. */
+    public double recentNoiseOf(String machine) {
+        return recentNoise.of(machine);
+    }
+
+    /** The worse of those two. */
+    public double likelyNoiseOf(String machine) {
+        return Math.max(noise.of(machine), recentNoise.of(machine));
+    }
+
+    /** The {@link #noiseOf} the quickest machine. */
     double leastNoise() {
-        return leastNoise - usualNoise;
+        return noise.ofTheQuietest();
     }
 
     /** Whether its writers have been coming through relays. */
@@ -131,7 +141,7 @@ public final class SlowNodes {
             return;
         }
         remember(Math.min(1, time.since(judgedAt) / REMEMBERED_MS));
-        double noiseWeight = Math.min(1, time.since(judgedAt) / NOISE_REMEMBERED_MS);
+        long passedMs = time.since(judgedAt);
         judgedAt = time.now();
         heard.keySet().removeIf(node -> !table.isLive(node));
         Map<Integer, Blame.Report> reports = new TreeMap<>();
@@ -152,7 +162,8 @@ public final class SlowNodes {
                     id, report.node().machine(), report.timings().stages(), blame.lagMicros(id)));
         });
         spells = lasting;
-        rememberNoise(noises, noiseWeight);
+        noise.add(noises, passedMs);
+        recentNoise.add(noises, passedMs);
         waits = new ClusterWaits(blame.usual(), nameCulprits(table), nodes);
     }
 
@@ -160,20 +171,6 @@ public final class SlowNodes {
         slowShares.replaceAll((node, share) -> share * (1 - weight));
         slow.forEach(node -> slowShares.merge(node, weight, Double::sum));
         slowShares.entrySet().removeIf(share -> share.getValue() < FORGOTTEN_SHARE && !isSlow(share.getKey()));
-    }
-
-    private void rememberNoise(Map<String, DoubleSummaryStatistics> noises, double weight) {
-        noiseByMachine.keySet().retainAll(noises.keySet());
-        noises.forEach((machine, now) -> {
-            double was = noiseByMachine.getOrDefault(machine, usualNoise);
-            noiseByMachine.put(machine, was + weight * (now.getAverage() - was));
-        });
-        double[] sorted = noiseByMachine.values().stream()
-                .mapToDouble(each -> each)
-                .sorted()
-                .toArray();
-        usualNoise = sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
-        leastNoise = sorted.length == 0 ? 0 : sorted[0];
     }
 
     private void judge(Incarnation node, Blame.Verdict verdict, boolean isUsed, Map<Incarnation, Spell> lasting) {
