@@ -115,8 +115,7 @@ final class NoisyOwners {
                 .filter(node -> !taken.contains(node.info().machine()) && !failureDetector.isRetiring(node))
                 .filter(node -> !placement.isRisky(node) && placement.hasRoom(node, loads.heapBytesOf(partition)))
                 .filter(node -> placement.weightOf(node) < loads.totalOf(partition) / 2)
-                .anyMatch(node ->
-                        slowNodes.likelyNoiseOf(node.info().machine()) + MARGIN <= noiseOf(partition, index));
+                .anyMatch(node -> slowNodes.likelyNoiseOf(node.info().machine()) + MARGIN <= noiseOf(partition, index));
     }
 
     private PolicyVerdict move(Partition partition) {
