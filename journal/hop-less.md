@@ -13,7 +13,7 @@ The limit is two round trips. Hot appends made three, because of [the relay](rel
 | raise `relay.above` | Right for machines with a fast network card, and wrong for these. It stays the operator's. |
 | **relays at once, and a split if they are still there after 5 s** | Chosen (`RelayedOwners`). Relays answer a surge within 50 ms and change no owner. The split removes their cost. |
 
-The pieces aim at 65% of `relay.above`, counted in batches, since those are what the owner counts. Each needs a machine of its own whose busiest node would stay under 75%, where relays are dismissed.
+The pieces aim at 65% of `relay.above`, counted in batches, since those are what the owner counts. Each needs a machine of its own with a node that would stay under 75%, where relays are dismissed.
 Without that many machines nothing is split, since pieces that still need relays only add owners. Pieces are merged again below 50%. Kestrel's hot range becomes seven or eight pieces, on fewer machines than its relays and owners were.
 
 Three rules had assumed few pieces.

@@ -16,10 +16,8 @@ import io.cleave.core.table.Split;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * The part of the policy that divides a partition until it needs no relays. Those shield an owner at once, but they cost every append a
@@ -96,7 +94,7 @@ final class RelayedOwners {
             return PolicyVerdict.nothing(facts + ", and would need them for any piece of it");
         }
         int fewest = Math.max(2, (int) Math.ceil(batchesOf(busiest) / room));
-        List<Double> others = busiestOfEachOtherMachine(owner, busiest, fewest, index);
+        List<Double> others = takers(owner, busiest, fewest, index);
         for (int pieces = fewest; pieces <= Math.min(2 * fewest, others.size() + 1); pieces++) {
             if (others.get(pieces - 2) + batchesOf(busiest) / pieces < DISMISSED_BELOW * relayAbove) {
                 // What is too much for one split is left for a second round.
@@ -110,23 +108,32 @@ final class RelayedOwners {
         return PolicyVerdict.nothing(facts + ", and too few quick machines have room for pieces that wouldn't");
     }
 
-    /** The batches a second of the busiest node, for each machine that could take a piece, lowest first. Packets are a machine's limit. */
-    private List<Double> busiestOfEachOtherMachine(Member owner, Partition partition, int pieces, TableIndex index) {
+    /**
+     * The batches a second of the lightest node that could take a piece, for each other machine, lowest first. Packets are a machine's
+     * limit, so one that has far more than the median one already is left out.
+     */
+    private List<Double> takers(Member owner, Partition partition, int pieces, TableIndex index) {
         Placement placement = new Placement(index, failureDetector, loads);
-        Map<String, Double> busiest = new HashMap<>();
-        Set<String> able = new HashSet<>();
+        Map<String, Double> totals = new HashMap<>();
+        Map<String, Double> lightest = new HashMap<>();
         for (Member node : placement.lightestFirst()) {
-            busiest.merge(node.info().machine(), batchesOf(node, index), Math::max);
+            totals.merge(node.info().machine(), batchesOf(node, index), Double::sum);
             if (!placement.isUnsteady(node)
                     && !failureDetector.isRetiring(node)
                     && failureDetector.slowNodes.strainOf(node.incarnation()).busyPercent() < SPARE_CPU_BELOW_PERCENT
                     && placement.hasRoom(node, loads.heapBytesOf(partition) / pieces)) {
-                able.add(node.info().machine());
+                lightest.merge(node.info().machine(), batchesOf(node, index), Math::min);
             }
         }
-        able.remove(owner.info().machine());
-        busiest.keySet().retainAll(able);
-        return busiest.values().stream().sorted().toList();
+        double median = totals.values().stream()
+                .sorted()
+                .skip(totals.size() / 2)
+                .findFirst()
+                .orElse(0.0);
+        lightest.keySet()
+                .removeIf(machine -> machine.equals(owner.info().machine())
+                        || totals.getOrDefault(machine, 0.0) > median + AIM * relayAbove / 2);
+        return lightest.values().stream().sorted().toList();
     }
 
     private double batchesOf(Member node, TableIndex index) {
