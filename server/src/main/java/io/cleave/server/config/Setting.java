@@ -91,7 +91,7 @@ public enum Setting {
     RELAY_ABOVE(
             "relay.above",
             Kind.NUMBER,
-            "10000",
+            "25000",
             "appends a second, in small requests from many writers, above which a node has other nodes gather them; 0 is never"),
     REPAIR_DELAY("repair.delay", Kind.DURATION, "60s", "how long a node may be away before its copies are made again"),
     REPAIR_RATE(

@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator.balance;
 
+import java.util.function.Predicate;
 import io.cleave.core.coordinator.membership.FailureDetector;
 import io.cleave.core.coordinator.membership.Placement;
 import io.cleave.core.coordinator.membership.SlowNodes;
@@ -65,7 +66,7 @@ final class NoisyOwners {
     }
 
     /** At most one move, and none beside another of the policy's changes. */
-    List<PolicyVerdict> look(TableIndex index) {
+    List<PolicyVerdict> look(TableIndex index, Predicate<Partition> isResting) {
         if (time.now() < nextLookAt || index.openSplits().stream().anyMatch(Split::isPolicys)) {
             return List.of();
         }
@@ -73,7 +74,7 @@ final class NoisyOwners {
         rests.values().removeIf(rest -> time.since(rest.from()) >= 2 * rest.lastsMs());
         List<Partition> hot = hotPartitions(index);
         return hot.stream()
-                .filter(each -> noiseOf(each, index) > 0 && mayMove(each, index))
+                .filter(each -> noiseOf(each, index) > 0 && mayMove(each, index, isResting))
                 .max(Comparator.comparingDouble(each -> noiseOf(each, index)))
                 .filter(noisiest -> hasQuieterPlace(noisiest, hot, index))
                 .map(noisiest -> List.of(move(noisiest)))
@@ -99,9 +100,12 @@ final class NoisyOwners {
                 .toList();
     }
 
-    private boolean mayMove(Partition partition, TableIndex index) {
+    private boolean mayMove(Partition partition, TableIndex index, Predicate<Partition> isResting) {
         Rest rest = rests.get(partition.range());
-        return (rest == null || time.since(rest.from()) >= rest.lastsMs())
+        // A slow machine's partitions are the shedder's, which can also tell when the trouble follows them.
+        return !failureDetector.slowNodes.isSlow(partition.owner().node())
+                && (rest == null || time.since(rest.from()) >= rest.lastsMs())
+                && !isResting.test(partition)
                 && index.isFree(partition)
                 && failureDetector.isFit(partition.owner())
                 && !index.table().policy().isPinned(partition.range());
@@ -132,7 +136,7 @@ final class NoisyOwners {
     }
 
     private double noiseOf(Partition partition, TableIndex index) {
-        return failureDetector.slowNodes.recentNoiseOf(machineOf(partition, index));
+        return failureDetector.slowNodes.lastingNoiseOf(machineOf(partition, index));
     }
 
     private static String machineOf(Partition partition, TableIndex index) {

@@ -129,8 +129,8 @@ public final class PolicyRunner {
             }
             if (settings.relievesIn(table)) {
                 reasons.addAll(act(memory.look(index), index));
-                reasons.addAll(act(relayed.look(index, passedMs), index));
-                reasons.addAll(act(noisy.look(index), index));
+                reasons.addAll(act(relayed.look(index, passedMs, partition -> isResting(partition, table)), index));
+                reasons.addAll(act(noisy.look(index, partition -> isResting(partition, table)), index));
             }
             reasons.addAll(act(cold.look(index, passedMs), index));
         }

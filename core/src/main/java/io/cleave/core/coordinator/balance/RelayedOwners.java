@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator.balance;
 
+import java.util.function.Predicate;
 import io.cleave.core.coordinator.membership.FailureDetector;
 import io.cleave.core.coordinator.membership.Placement;
 import io.cleave.core.coordinator.request.Cut;
@@ -48,7 +49,7 @@ final class RelayedOwners {
     }
 
     /** One verdict for each owner that has had relays for a while. At most one asks for a split, since they would count on the same room. */
-    List<PolicyVerdict> look(TableIndex index, long passedMs) {
+    List<PolicyVerdict> look(TableIndex index, long passedMs, Predicate<Partition> isResting) {
         Map<Incarnation, Long> next = new HashMap<>();
         List<PolicyVerdict> verdicts = new ArrayList<>();
         boolean mayAsk = index.openSplits().stream().noneMatch(Split::isPolicys);
@@ -60,7 +61,7 @@ final class RelayedOwners {
                 long forMs = relayedForMs.getOrDefault(node, -passedMs) + passedMs;
                 next.put(node, forMs);
                 if (mayAsk && forMs >= LASTING_MS && batchesOf(owner, index) > AIM * relayAbove) {
-                    PolicyVerdict verdict = judge(owner, index);
+                    PolicyVerdict verdict = judge(owner, index, isResting);
                     verdicts.add(verdict);
                     mayAsk = verdict.request() == null;
                     next.put(node, mayAsk ? forMs : 0);
@@ -76,7 +77,7 @@ final class RelayedOwners {
         return relayAbove == 0 || batchesOf(lower) + batchesOf(upper) < MERGED_BELOW * relayAbove;
     }
 
-    private PolicyVerdict judge(Member owner, TableIndex index) {
+    private PolicyVerdict judge(Member owner, TableIndex index, Predicate<Partition> isResting) {
         Partition busiest = index.ownedBy(owner.incarnation()).stream()
                 .max(Comparator.comparingDouble(this::batchesOf))
                 .orElseThrow();
@@ -88,6 +89,9 @@ final class RelayedOwners {
         }
         if (!index.isFree(busiest) || !failureDetector.isHeard(busiest.owner())) {
             return PolicyVerdict.nothing(facts + ", but that is being moved or split");
+        }
+        if (isResting.test(busiest)) {
+            return PolicyVerdict.nothing(facts + ", but the last attempt hasn't gone through");
         }
         double room = AIM * relayAbove - (batchesOf(owner, index) - batchesOf(busiest));
         if (room < AIM * relayAbove / 2 || load.busiest().load().batches() > room) {

@@ -44,6 +44,7 @@ public final class SlowNodes {
 
     private static final double NOISE_REMEMBERED_MS = 20_000;
     private static final double RECENT_MS = 4000;
+    private static final double PRESENT_MS = 500;
 
     /** So that one long stop doesn't outweigh all else. */
     private static final double MOST_NOISE = 2;
@@ -59,6 +60,7 @@ public final class SlowNodes {
     private final MachineNoise noise = new MachineNoise(NOISE_REMEMBERED_MS);
     private final MachineNoise recentNoise = new MachineNoise(RECENT_MS);
     private Map<Incarnation, Spell> spells = Map.of();
+    private final MachineNoise presentNoise = new MachineNoise(PRESENT_MS);
     private List<Integer> slow = List.of();
     private ClusterWaits waits = ClusterWaits.UNKNOWN;
     private long judgedAt;
@@ -90,12 +92,12 @@ public final class SlowNodes {
         return noise.of(machine);
     }
 
-    /** The same, over the last few seconds only. */
-    public double recentNoiseOf(String machine) {
-        return recentNoise.of(machine);
+    /** The same, over the last few seconds only, and no more than goes on now. */
+    public double lastingNoiseOf(String machine) {
+        return Math.min(recentNoise.of(machine), presentNoise.of(machine));
     }
 
-    /** The worse of those two. */
+    /** The same, or that of the last few seconds if those were worse. */
     public double likelyNoiseOf(String machine) {
         return Math.max(noise.of(machine), recentNoise.of(machine));
     }
@@ -164,6 +166,7 @@ public final class SlowNodes {
         spells = lasting;
         noise.add(noises, passedMs);
         recentNoise.add(noises, passedMs);
+        presentNoise.add(noises, passedMs);
         waits = new ClusterWaits(blame.usual(), nameCulprits(table), nodes);
     }
 

@@ -36,6 +36,8 @@ final class OldestFirst {
 
     private final Set<Stretch> repaired = new HashSet<>();
 
+    private final Set<Stretch> guessed = new HashSet<>();
+
     /** What is left of the writers' stretches came no earlier than this. */
     private double writtenSince;
 
@@ -74,14 +76,28 @@ final class OldestFirst {
             writtenSince = earliestOf(written.get());
         }
         oldest.ifPresent(head -> {
+            if (written.isPresent() && !head.equals(written.get()) && !isSurelyOlder(head, written.get())) {
+                guessed.add(head.stretch());
+            }
             heads.remove(head);
             advance(Ledger.series(head.ledger().id()));
         });
         return oldest.map(Placed::stretch);
     }
 
+    /** Whether it was handed out ahead of a stretch that may be older. */
+    boolean wasGuessed(Stretch stretch) {
+        return guessed.contains(stretch);
+    }
+
     /** Only two large ledgers are compared by guesses, since either would be too much to drop ahead of the other. */
     private boolean isOlder(Placed head, Placed written) {
+        boolean bothLarge = timeline.isLarge(head.ledger()) && timeline.isLarge(written.ledger());
+        return isSurelyOlder(head, written)
+                || (bothLarge && repaired.contains(head.stretch()) && timeOf(head) < timeOf(written));
+    }
+
+    private boolean isSurelyOlder(Placed head, Placed written) {
         if (head.equals(written) || head.ledger().isOpen()) {
             return false;
         }
@@ -89,10 +105,7 @@ final class OldestFirst {
             // A bookie that lags is given entries after their ledger has ended.
             return timeline.endOf(head.ledger()) <= earliestOf(written);
         }
-        boolean bothLarge = timeline.isLarge(head.ledger()) && timeline.isLarge(written.ledger());
-        return BY_PLACE.compare(head, written) < 0
-                || timeOf(head) <= earliestOf(written)
-                || (bothLarge && timeOf(head) < timeOf(written));
+        return BY_PLACE.compare(head, written) < 0 || timeOf(head) <= earliestOf(written);
     }
 
     private double earliestOf(Placed written) {

@@ -1,5 +1,8 @@
 package io.cleave.server.log.builtin.space;
 
+import io.cleave.server.log.chain.Ledger;
+import java.util.HashSet;
+import java.util.Set;
 import io.cleave.core.table.Retention;
 import io.cleave.server.log.builtin.disk.FileId;
 import io.cleave.server.log.builtin.disk.Stretch;
@@ -65,19 +68,43 @@ final class SizePlan {
         for (Stretch next = order.next().orElse(null);
                 next != null;
                 next = order.next().orElse(null)) {
-            long fileBytes = spanned.getOrDefault(next.file(), 0L);
             boolean roomNeeded =
                     full && (excess.isEmpty() || excess.get(0).file().equals(next.file()));
-            boolean toItsEnd = roomNeeded || fileBytes <= maxBytes / LEAST_FILES_PER_LIMIT;
-            long unused = toItsEnd ? fileBytes - left.getOrDefault(next.file(), 0L) : 0;
-            if (total + unused <= bytes) {
+            if (total + unusedIn(next.file(), left, roomNeeded) <= bytes) {
                 break;
             }
             excess.add(next);
             left.merge(next.file(), -next.bytes(), Long::sum);
             total -= next.bytes();
         }
+        return full ? excess : withoutNeedlessGuesses(excess, order, left, bytes - total);
+    }
+
+    /** A stretch that went first by a guess stays if those after it make room enough, since they may have been the older ones. */
+    private List<Stretch> withoutNeedlessGuesses(
+            List<Stretch> excess, OldestFirst order, Map<FileId, Long> left, long spareBytes) {
+        Set<Integer> droppedSeries = new HashSet<>();
+        long spare = spareBytes;
+        for (int i = excess.size() - 1; i >= 0; i--) {
+            Stretch stretch = excess.get(i);
+            int series = Ledger.series(stretch.ledgerId());
+            // Its file would stay with it.
+            long cost = Math.max(stretch.bytes(), unusedIn(stretch.file(), left, false));
+            if (order.wasGuessed(stretch) && !droppedSeries.contains(series) && cost <= spare) {
+                spare -= cost;
+                left.merge(stretch.file(), stretch.bytes(), Long::sum);
+                excess.remove(i);
+            } else {
+                droppedSeries.add(series);
+            }
+        }
         return excess;
+    }
+
+    /** Of a file that is worth emptying. */
+    private long unusedIn(FileId file, Map<FileId, Long> left, boolean roomNeeded) {
+        long fileBytes = spanned.getOrDefault(file, 0L);
+        return roomNeeded || fileBytes <= maxBytes / LEAST_FILES_PER_LIMIT ? fileBytes - left.getOrDefault(file, 0L) : 0;
     }
 
     private static long sum(Map<FileId, Long> bytes) {
