@@ -1,6 +1,5 @@
 package io.cleave.core.coordinator.balance;
 
-import java.util.function.Predicate;
 import io.cleave.core.coordinator.membership.FailureDetector;
 import io.cleave.core.coordinator.membership.Placement;
 import io.cleave.core.coordinator.request.Cut;
@@ -19,6 +18,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * The part of the policy that divides a partition until it needs no relays. Those shield an owner at once, but they cost every append a

@@ -1,15 +1,15 @@
 package io.cleave.server.log.builtin.space;
 
-import io.cleave.server.log.chain.Ledger;
-import java.util.HashSet;
-import java.util.Set;
 import io.cleave.core.table.Retention;
 import io.cleave.server.log.builtin.disk.FileId;
 import io.cleave.server.log.builtin.disk.Stretch;
+import io.cleave.server.log.chain.Ledger;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Decides how much of a disk must go for the size limit. It counts the entries that are still kept, and not the files'
@@ -104,7 +104,9 @@ final class SizePlan {
     /** Of a file that is worth emptying. */
     private long unusedIn(FileId file, Map<FileId, Long> left, boolean roomNeeded) {
         long fileBytes = spanned.getOrDefault(file, 0L);
-        return roomNeeded || fileBytes <= maxBytes / LEAST_FILES_PER_LIMIT ? fileBytes - left.getOrDefault(file, 0L) : 0;
+        return roomNeeded || fileBytes <= maxBytes / LEAST_FILES_PER_LIMIT
+                ? fileBytes - left.getOrDefault(file, 0L)
+                : 0;
     }
 
     private static long sum(Map<FileId, Long> bytes) {
