@@ -369,6 +369,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Fetch sessions with long names took most of a small gateway's heap](bugs/sessions-fill-small-gateway.md) | fixed |
 | [One edit of settings took effect twice](bugs/setting-applied-twice.md) | fixed |
 | [After a disk was replaced, the size limit deleted the youngest records first](bugs/size-limit-after-disk-replacement.md) | fixed |
+| [The size limit dropped a repaired entry ahead of an older one that made room enough](bugs/size-limit-drops-by-a-guess.md) | fixed |
 | [A size limit deleted young records because reused spare files counted as full](bugs/size-limit-counts-spares.md) | fixed |
 | [On full disks a size limit freed nothing](bugs/size-limit-frees-no-full-disk.md) | fixed |
 | [One quiet node switched the size limit off for up to an hour](bugs/size-limit-held-up-by-quiet-log.md) | fixed |

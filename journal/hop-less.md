@@ -10,11 +10,11 @@ The limit is two round trips. Hot appends made three, because of [the relay](rel
 | option | verdict |
 | --- | --- |
 | use relays only when the owner's CPU is short | What runs out on these machines is packets, in a tunnel's thread that the process can't see. An owner that waited for that to show would be behind by then. Not built |
-| raise `relay.above` | Right for machines with a fast network card, and wrong for these. It stays the operator's. |
+| raise `relay.above` | Not enough by itself, since no such machine takes 45,000 a second. It has been raised to 25,000, after [the runs below](#at-full-size). |
 | **relays at once, and a split if they are still there after 5 s** | Chosen (`RelayedOwners`). Relays answer a surge within 50 ms and change no owner. The split removes their cost. |
 
 The pieces aim at 65% of `relay.above`, counted in batches, since those are what the owner counts. Each needs a machine of its own with a node that would stay under 75%, where relays are dismissed.
-Without that many machines nothing is split, since pieces that still need relays only add owners. Pieces are merged again below 50%. Kestrel's hot range becomes seven or eight pieces, on fewer machines than its relays and owners were.
+Without that many machines nothing is split, since pieces that still need relays only add owners. Pieces are merged again below 50%. Kestrel's hot range becomes three or four pieces, or eight with the old limit.
 
 Three rules had assumed few pieces.
 
@@ -44,6 +44,23 @@ which would have been most of what the relay's hop cost. Now up to 20 ms are exc
 
 **The log.** With three writes unanswered, a fourth waited for the first. So the appends that met a slow round trip waited for another whole write after it. Further writes now follow after gaps of half the time since the oldest, up to eight.
 With steady delays that still settles at three or four.
+
+## At full size
+
+`kestrel.yaml` ran twice with these changes, on one calm set of machines, and kept every promise. The runs differ in two things at once, so neither gain is known by itself.
+
+| | eight owners to a machine, `relay.above=10000` | one owner to a machine, 25,000 |
+| --- | ---: | ---: |
+| the hot range's pieces | 8 | 4, and later 7 |
+| worst second's p99 in the window, ms | 272 | **52** |
+| a typical hot append, ms | about 15 | 11 |
+
+In the first, the bad seconds were those in which a piece's machine turned slow. So few large pieces are better than many.
+
+## On one machine
+
+`noisy-hosts.yaml` with `relay.above=10000` ran once on each commit, on an idle machine of 32 cores. The worst second was 807 ms on 3585f3f and 69 here, the typical wait 16.8 and 7.9, and the moves 78 and 28.
+The host withheld four times as much CPU in the old run, so that proves little. Without relays the new commit had 94 ms, and 647 in a second before the window.
 
 ## A climb that follows another
 

@@ -2,6 +2,7 @@ package io.cleave.server.log.builtin.space;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.table.Retention;
 import io.cleave.server.log.builtin.disk.FileId;
 import io.cleave.server.log.builtin.disk.Stretch;
 import io.cleave.server.log.chain.Chain;
@@ -13,6 +14,8 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OldestFirstTest {
     /** The log simulator found it. */
@@ -56,6 +59,26 @@ class OldestFirstTest {
                 stretch -> stretch.ledgerId() == late.id());
 
         assertThat(order.next()).contains(olderEntries);
+    }
+
+    /** The log simulator found it. */
+    @ParameterizedTest
+    @CsvSource({"1000, 0", "800, 1"})
+    void whatIsOnlyGuessedToBeOlderStaysIfTheOtherMakesRoomEnough(int writtenBytes, int dropped) {
+        Ledger written = ledger(0, 10, 40);
+        Ledger repaired = ledger(1, 20, 30);
+        List<Stretch> stretches = List.of(
+                new Stretch(new FileId(0, 0), written.id(), 0, 0, writtenBytes, writtenBytes),
+                new Stretch(new FileId(1, 0), repaired.id(), 0, 0, 200, 200));
+        OldestFirst order = new OldestFirst(
+                stretches,
+                Map.of(written.id(), written, repaired.id(), repaired),
+                new LedgerTimeline(List.of(logOf(written), logOf(repaired)), large -> true),
+                stretch -> stretch.ledgerId() == repaired.id());
+
+        List<Stretch> excess = new SizePlan(new Retention(86_400_000, 1000, 0), stretches).excess(order, false);
+
+        assertThat(excess).containsExactly(stretches.get(dropped));
     }
 
     private static Ledger ledger(int writer, long beganAt, long endedAt) {
