@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
  */
 final class NoisyCluster {
     static final int CORES = 8;
+    static final int RELAY_ABOVE = 10_000;
     private static final int STEP_MS = 100;
 
     /** Stops of 5 to 50 ms have so much left, on average, when a request meets one. */
@@ -103,7 +104,7 @@ final class NoisyCluster {
     }
 
     boolean hasRelays(int node) {
-        return hasManyWriters && rates[node] > 0.75 * ScriptedCluster.RELAY_ABOVE;
+        return hasManyWriters && rates[node] > 0.75 * RELAY_ABOVE;
     }
 
     double stolenFrom(int node) {

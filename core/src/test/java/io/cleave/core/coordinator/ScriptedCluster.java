@@ -157,8 +157,6 @@ final class ScriptedCluster implements Clock {
     private List<Partition> indexedRing = List.of();
     private Map<Incarnation, List<Partition>> byOwner = Map.of();
 
-    static final int RELAY_ABOVE = 10_000;
-
     /** Six nodes with four partitions each, after the term's grace. */
     ScriptedCluster() {
         this(IntStream.range(0, SETTINGS.foundingNodes()).mapToObj(Actor::new).toList(), 24, FormatLevel.FIRST);
@@ -177,7 +175,7 @@ final class ScriptedCluster implements Clock {
                         founders.size(),
                         SETTINGS.hotAbove())
                 .followingFrom(followTopics)
-                .relayingAbove(RELAY_ABOVE);
+                .relayingAbove(NoisyCluster.RELAY_ABOVE);
         commit(new Change.Seed("test", partitions), 1);
         if (formatLevel > FormatLevel.FIRST) {
             commit(new Change.RaiseFormatLevel(formatLevel), 1);
