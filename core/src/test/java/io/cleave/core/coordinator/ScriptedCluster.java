@@ -174,7 +174,8 @@ final class ScriptedCluster implements Clock {
                         SETTINGS.splitDeadline(),
                         founders.size(),
                         SETTINGS.hotAbove())
-                .followingFrom(followTopics);
+                .followingFrom(followTopics)
+                .relayingAbove(NoisyCluster.RELAY_ABOVE);
         commit(new Change.Seed("test", partitions), 1);
         if (formatLevel > FormatLevel.FIRST) {
             commit(new Change.RaiseFormatLevel(formatLevel), 1);
