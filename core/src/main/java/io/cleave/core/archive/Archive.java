@@ -37,6 +37,8 @@ public record Archive(
 
     private static final int BASE_HEAP_BYTES = 240;
     private static final int HEAP_BYTES_PER_NEED = 40;
+    private static final int BASE_PACKED_BYTES = 44;
+    private static final int PACKED_BYTES_PER_NEED = 12;
 
     public record Need(long logId, long firstEntry) {}
 
@@ -152,5 +154,10 @@ public record Archive(
     /** An estimate. An empty one counts as much as one with a segment, since it will have that. */
     public int heapBytes() {
         return BASE_HEAP_BYTES + HEAP_BYTES_PER_NEED * Math.max(1, needs.size());
+    }
+
+    /** The same for a topic that is held as bytes. */
+    public int packedBytes() {
+        return BASE_PACKED_BYTES + PACKED_BYTES_PER_NEED * Math.max(1, needs.size());
     }
 }

@@ -123,6 +123,15 @@ public final class ItemMap {
         unpacked[unpackedCount++] = hash;
     }
 
+    /** Ends a {@linkplain Topic#hold hold}. The topic needn't be here any more. */
+    public void release(Topic topic) {
+        topic.release();
+        ItemPage page = pages.seek(topic.hash());
+        if (pages.slot >= 0 && topic.equals(page.object(pages.slot))) {
+            enqueue(page, pages.slot);
+        }
+    }
+
     /** Packs the plain topics that are objects. Nobody may be using one, unless it is {@linkplain Topic#pin pinned}. */
     public void packIdle() {
         packLatest(unpackedCount);

@@ -41,7 +41,7 @@ public final class ProducerRoom {
 
     /** The part of {@link Topic#heapBytes} that is for more producers than a few. */
     public static int crowdHeapBytes(Topic topic) {
-        return topic.producers instanceof ProducerCrowd crowd ? crowd.heapBytes(topic.isPackable()) : 0;
+        return topic.producers instanceof ProducerCrowd crowd ? crowd.heapBytes(TopicFootprint.mayBePacked(topic)) : 0;
     }
 
     /** Whether one more would add nothing to {@link #crowdHeapBytes}. */

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * TopicProducers} judges its batches.
  *
  * <p>Most topics are objects only while they are being used, and are {@linkplain PackedTopic packed} at the end of the node's turn.
- * Whoever keeps one for longer must {@link #pin} it.
+ * Whoever keeps one for longer must {@link #pin} or {@link #hold} it.
  */
 public final class Topic implements RingItem {
 
@@ -70,7 +70,8 @@ public final class Topic implements RingItem {
     @Nullable
     ChangeRecord changes;
 
-    private boolean isPinned;
+    boolean isPinned;
+    private byte holds;
 
     /** Its bytes have taken its place, so a change to it would be lost. */
     private boolean isStale;
@@ -161,15 +162,26 @@ public final class Topic implements RingItem {
         isPinned = true;
     }
 
+    /** The same until its map is told to release it. It goes on counting as if it were packed. */
+    public void hold() {
+        Invariant.check(!isStale, STALE);
+        holds++;
+    }
+
+    /** For its map. */
+    public void release() {
+        Invariant.check(--holds >= 0, "a topic was released more often than it was held");
+    }
+
     /** For its map, whenever it has changed. Background work keeps topics with these parts, and may outlast the part. */
     public void pinIfLookedAfter() {
         Invariant.check(!isStale, STALE);
-        isPinned |= archive != null || family instanceof CarrierCursor || !settings.mayBeMember();
+        isPinned |= family instanceof CarrierCursor || !settings.mayBeMember();
     }
 
     /** Whether it is plain, so that it may be held as a {@link PackedTopic}. */
     public boolean isPackable() {
-        return !isPinned && TopicFootprint.mayBePacked(this);
+        return holds == 0 && TopicFootprint.mayBePacked(this);
     }
 
     /** For its map. */

@@ -21,18 +21,18 @@ final class TopicFootprint {
 
     @SuppressWarnings("ReferenceEquality") // There is only one without parts.
     static boolean mayBePacked(Topic topic) {
-        return !topic.isDeleted()
+        return !topic.isPinned
+                && !topic.isDeleted()
                 && topic.rare == RareParts.NONE
                 && (topic.changes == null || topic.changes.isBrief())
                 && (topic.family == null || !topic.family.isInUse())
-                && topic.archive == null
                 && topic.settings.mayBeMember()
                 && !topic.isChanging()
                 && packedBytes(topic) <= MAX_PACKED_BYTES;
     }
 
     static int heapBytes(Topic topic) {
-        if (topic.isPackable()) {
+        if (mayBePacked(topic)) {
             return packedBytes(topic);
         }
         int record = topic.changes == null ? 0 : topic.changes.heapBytes();
@@ -58,6 +58,7 @@ final class TopicFootprint {
                         topic.producers.heapBytes(/* isPacked= */ true))
                 + topic.settings.packedBytes()
                 + (topic.ages == null ? 0 : topic.ages.packedBytes())
+                + (topic.archive == null ? 0 : topic.archive.packedBytes())
                 + (topic.changes == null ? 0 : topic.changes.packedBytes())
                 + (topic.family == null ? 0 : topic.family.heapBytes());
     }

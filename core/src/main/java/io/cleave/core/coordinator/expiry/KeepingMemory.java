@@ -8,8 +8,8 @@ import io.cleave.core.coordinator.state.PartitionLoads;
  * failovers untouched.
  */
 public record KeepingMemory(long neededBytes, long allowedBytes) {
-    /** About what a quiet topic takes more once its owner has to keep it, and so no longer packs it. */
-    private static final long HEAP_BYTES_TO_KEEP = 900;
+    /** About what a quiet topic takes more once its owner has to keep it, for its archive and its records' ages. */
+    private static final long HEAP_BYTES_TO_KEEP = 128;
 
     /** It means something only if the loads cover the ring. */
     public static KeepingMemory of(PartitionLoads loads, FailureDetector nodes) {

@@ -42,7 +42,11 @@ final class FailedRewrites {
     }
 
     void add(Topic topic, long bytesWritten, Throwable failure, long nowNanos) {
+        topic.hold();
         Failure last = failures.get(topic.hash());
+        if (last != null) {
+            state.topics.release(last.topic());
+        }
         int count = last == null ? 1 : last.count() + 1;
         long wait = (FIRST_WAIT_NANOS << Math.min(count, MAX_DOUBLINGS))
                 + (count > FAILURES_BY_CHANCE ? bytesWritten * WAIT_NANOS_PER_BYTE : 0);
@@ -61,7 +65,10 @@ final class FailedRewrites {
     }
 
     void remove(long hash) {
-        failures.remove(hash);
+        Failure last = failures.remove(hash);
+        if (last != null) {
+            state.topics.release(last.topic());
+        }
     }
 
     boolean has(long hash) {
@@ -85,6 +92,9 @@ final class FailedRewrites {
             if ((hasGone || topic.start() != failure.start() || nowNanos - failure.retryAtNanos() >= 0)
                     && waiting.remove(topic.hash())) {
                 mayRetry.accept(topic.hash());
+            }
+            if (hasGone) {
+                state.topics.release(topic);
             }
             return hasGone;
         });

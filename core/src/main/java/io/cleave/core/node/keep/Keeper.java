@@ -221,6 +221,7 @@ public final class Keeper {
         if (hasGaps(topic) && !topic.settings().compacts()) {
             due.add(topic.hash());
         } else if (hasGaps(topic) && withGaps.size() < FailedRewrites.MOST_NAMED) {
+            topic.pin();
             withGaps.add(topic);
         }
         if (!isKept(topic) || !keeping.demandGate() || state.log.isOutOfSpace()) {

@@ -120,7 +120,7 @@ final class Rewrites {
     }
 
     void start(Topic topic, RewritePlan plan, Listener listener) {
-        topic.pin();
+        topic.hold();
         long bytes = plan.heapBytes(limits);
         agedEntries = running.isEmpty() && !agedEntries.isEmpty() ? new ConcurrentHashMap<>() : agedEntries;
         heapBytes += bytes;
@@ -142,6 +142,7 @@ final class Rewrites {
                                     site.sound.values().removeIf(CompletableFuture::isCompletedExceptionally);
                                 }
                                 listener.ended(topic, site.bytesWritten, failure);
+                                state.topics.release(topic);
                             }),
                             environment.mailbox());
         });

@@ -118,7 +118,7 @@ final class SizeChecks {
             Topic topic,
             Supplier<CompletableFuture<BackwardMeasure.Result>> measure,
             Consumer<BackwardMeasure.Result> use) {
-        topic.pin();
+        topic.hold();
         running.add(topic.hash());
         state.log.afterDurable(() -> {
             var unused = measure.get()
@@ -132,6 +132,7 @@ final class SizeChecks {
                                 } else if (topic.equals(state.served(topic.hash()))) {
                                     use.accept(found);
                                 }
+                                state.topics.release(topic);
                                 startSome();
                             })));
         });
