@@ -47,7 +47,7 @@ public final class RetentionCommands {
                             names = "--reclaim-after",
                             paramLabel = "TIME",
                             description =
-                                    "The age at which the bytes of deleted and superseded records are reclaimed, or 'auto'. Live records are rewritten that often.")
+                                    "The age at which the bytes of deleted and superseded records are reclaimed, or 'auto'. Live records are copied out first.")
                     @Nullable
                     String reclaimAfter,
             @Option(names = "--dry-run", description = "Only say what would be deleted.") boolean dryRun,
@@ -89,13 +89,13 @@ public final class RetentionCommands {
         String text = "Records are kept for %s.".formatted(new Retention(view.ageMs(), view.maxBytes()).describe());
         boolean automatic = view.reclaimAfterMs() == Retention.AUTOMATIC;
         if (!automatic || view.keptBytes() > 0 || (view.reclaimAgeMs() > 0 && view.reclaimAgeMs() < view.ageMs())) {
-            text += "%nDead bytes are reclaimed after %s%s, and about %s of records are rewritten that often."
+            text += "%nDead bytes are reclaimed after %s%s, and about %s of records outlive that."
                     .formatted(
                             Units.duration(Duration.ofMillis(view.reclaimAgeMs())),
                             automatic ? ", as the cluster has chosen" : "",
                             Units.bytes(view.keptBytes()));
         }
-        return text;
+        return view.objectStore() ? "%s%nOld records move to the object store.".formatted(text) : text;
     }
 
     private static long reclaimAfterMs(String text, Terminal terminal) {

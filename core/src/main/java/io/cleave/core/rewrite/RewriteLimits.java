@@ -12,8 +12,8 @@ import io.cleave.core.topic.TopicMemory;
  * @param leastDirtyBytes fewer new bytes than this aren't worth a pass of compaction
  * @param maxKeys how many keys a pass holds in memory at a time
  * @param memoryBytes for all of a node's rewrites together
- * @param packs whether copies go to logs that last as long as their records, so that they aren't copied again in every reclaim
- *     age. The server's {@code Packing} says why it is off
+ * @param packs whether the engine has logs of packs, which last as long as their records. Without them, records are copied again
+ *     in every reclaim age
  */
 public record RewriteLimits(
         int blockBytes,
@@ -77,6 +77,7 @@ public record RewriteLimits(
                 1 << 20,
                 1 << 20,
                 (int) (bytes / 2 / KeyMap.HEAP_BYTES_PER_KEY) + 1,
-                bytes);
+                bytes,
+                true);
     }
 }

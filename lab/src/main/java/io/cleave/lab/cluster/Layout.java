@@ -23,9 +23,13 @@ final class Layout {
     /** One process, before it has a folder. */
     record Place(String name, Host host, Map<Setting, String> settings) {
         Config config() {
-            return new Config(settings.entrySet().stream()
-                    .collect(Collectors.toMap(setting -> setting.getKey().key(), Map.Entry::getValue)));
+            return configOf(settings);
         }
+    }
+
+    static Config configOf(Map<Setting, String> settings) {
+        return new Config(settings.entrySet().stream()
+                .collect(Collectors.toMap(setting -> setting.getKey().key(), Map.Entry::getValue)));
     }
 
     private final ClusterSpec spec;

@@ -128,6 +128,23 @@ public final class StandingCluster implements AutoCloseable {
         Folders.create(gateway().path());
     }
 
+    /** Changes these settings of every node, from the next start on. Nodes that lack them must not be running. */
+    public void giveToNodes(Map<Setting, String> changed) {
+        Map<ServerFolder, Map<Setting, String>> changes = new LinkedHashMap<>();
+        for (ServerFolder node : with(Role.NODE)) {
+            Map<Setting, String> settings = new EnumMap<>(node.config().given());
+            if (!settings.entrySet().containsAll(changed.entrySet())) {
+                if (new PidFile(node.path()).process().isPresent()) {
+                    throw new LabException("stop the cluster with `cleave down` before you change its nodes' settings");
+                }
+                settings.putAll(changed);
+                Layout.configOf(settings);
+                changes.put(node, settings);
+            }
+        }
+        changes.forEach(ServerFolder::writeConfig);
+    }
+
     private GatewayFolder gateway() {
         return new GatewayFolder(folder.resolve("gateway"));
     }

@@ -3,8 +3,10 @@ package io.cleave.lab.command;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.StandingCluster;
 import io.cleave.lab.os.LabException;
+import io.cleave.server.config.Setting;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -48,6 +50,9 @@ public final class UpCommand extends PlainCommand {
     boolean gateway;
 
     @Mixin
+    ObjectStoreOptions objects;
+
+    @Mixin
     EngineOption engine;
 
     @Override
@@ -58,6 +63,7 @@ public final class UpCommand extends PlainCommand {
             throw new LabException(
                     "--nodes must be at least 3, for three copies of each append, and --partitions at least 1");
         }
+        Map<Setting, String> objectStore = objects.settings();
         try (StandingCluster cluster = new StandingCluster(folder)) {
             cluster.forgetUnstartedFounding();
             if (StandingCluster.exists(folder)) {
@@ -76,6 +82,7 @@ public final class UpCommand extends PlainCommand {
                 if (gateway) {
                     cluster.addGateway();
                 }
+                cluster.giveToNodes(objectStore);
                 cluster.resume();
             } else {
                 ClusterSpec spec = engine.applyTo(ClusterSpec.ofNodes(nodeCount))
@@ -83,6 +90,9 @@ public final class UpCommand extends PlainCommand {
                         .withMachines(nodeCount)
                         .withCoordinators(2)
                         .withPartitions(partitionCount);
+                for (Map.Entry<Setting, String> each : objectStore.entrySet()) {
+                    spec = spec.with(each.getKey(), each.getValue());
+                }
                 cluster.found(secure ? spec.securedBy(cluster.keys().path()) : spec, gateway);
             }
             System.out.printf(

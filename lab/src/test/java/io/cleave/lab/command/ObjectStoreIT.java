@@ -9,7 +9,6 @@ import io.cleave.client.CleaveClient;
 import io.cleave.client.ClientOptions;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
-import io.cleave.lab.cluster.LoopbackHosts;
 import io.cleave.lab.cluster.ServerProcess;
 import io.cleave.server.config.Setting;
 import io.cleave.server.log.builtin.objects.Bucket;
@@ -45,12 +44,10 @@ class ObjectStoreIT {
         try (SeaweedFs store = new SeaweedFs(folder.resolve("objects"));
                 LocalCluster cluster = LocalCluster.start(
                         folder.resolve("cluster"),
-                        ClusterSpec.ofNodes(3)
+                        store.givenTo(ClusterSpec.ofNodes(3)
                                 .withStoreMembers(1)
                                 .withCoordinators(1)
-                                .withPartitions(3),
-                        new LoopbackHosts(),
-                        store.serverOptions())) {
+                                .withPartitions(3)))) {
             command(cluster, "family", "add", "shipment.", "--retention=1d", "--yes");
             command(cluster, "retention", "set", "--age=1s", "--yes");
             try (CleaveClient client = cluster.endpoints().connect(ClientOptions.DEFAULTS)) {

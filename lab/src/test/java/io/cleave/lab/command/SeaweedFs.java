@@ -3,8 +3,10 @@ package io.cleave.lab.command;
 import static org.awaitility.Awaitility.await;
 
 import io.cleave.lab.Needs;
+import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LoopbackHosts;
 import io.cleave.lab.os.Programs;
+import io.cleave.server.config.Setting;
 import io.cleave.server.log.builtin.objects.Bucket;
 import io.cleave.server.log.builtin.objects.S3Bucket;
 import java.io.IOException;
@@ -71,9 +73,8 @@ final class SeaweedFs implements AutoCloseable {
         return new S3Bucket(url, REGION, otherCredentials);
     }
 
-    List<String> serverOptions() {
-        return List.of(
-                "-Dcleave.packs=true", "-Dcleave.objects.url=" + url, "-Dcleave.objects.credentials=" + credentials);
+    ClusterSpec givenTo(ClusterSpec spec) {
+        return spec.with(Setting.OBJECTS_URL, url.toString()).with(Setting.OBJECTS_CREDENTIALS, credentials.toString());
     }
 
     @Override

@@ -134,6 +134,7 @@ final class RetentionApi {
                 retention.reclaimAfterMs(),
                 retention.ofLogs(overview.table().rounds().earlyAgeMs()).ageMs(),
                 overview.expiry().keptBytes(),
+                overview.expiry().hasObjectStore(),
                 deletes);
     }
 }

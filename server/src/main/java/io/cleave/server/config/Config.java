@@ -41,6 +41,7 @@ public final class Config {
     /** Refuses unknown keys and ill-formed values now, rather than when they are first needed. */
     public Config(Map<String, String> values) {
         values.forEach((key, value) -> given.put(settingNamed(key), value.strip()));
+        ObjectStore.of(this);
         for (Setting setting : given.keySet()) {
             checkIsBare(setting);
             switch (setting.kind()) {

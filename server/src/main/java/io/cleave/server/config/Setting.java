@@ -73,6 +73,15 @@ public enum Setting {
             "",
             "a properties file of settings for BookKeeper's client, which override Cleave's choices"),
 
+    OBJECTS_URL(
+            "objects.url",
+            Kind.TEXT,
+            "",
+            "an S3-compatible bucket for old records, the same on every node; they stay on the disks if it is empty"),
+    OBJECTS_REGION("objects.region", Kind.TEXT, "us-east-1", "the bucket's region"),
+    OBJECTS_CREDENTIALS(
+            "objects.credentials", Kind.TEXT, null, "a file with aws_access_key_id and aws_secret_access_key"),
+
     NODE_ID("node.id", Kind.NUMBER, null, "0 to 65535, different for every node"),
     NODE_MACHINE("node.machine", Kind.TEXT, "", "the failure domain; the advertised host if empty"),
     NODE_ZONE("node.zone", Kind.TEXT, "", "a group of machines that can fail together; copies go to different zones"),

@@ -22,12 +22,12 @@ import io.cleave.core.protocol.Relayed;
 import io.cleave.core.protocol.Transacted;
 import io.cleave.core.protocol.TurnedAway;
 import io.cleave.core.ring.Address;
+import io.cleave.core.table.EngineKind;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Retention;
 import io.cleave.core.topic.TopicMemory;
 import io.cleave.server.config.Config;
-import io.cleave.server.config.Packing;
 import io.cleave.server.config.Setting;
 import io.cleave.server.context.ProcessContext;
 import io.cleave.server.kafka.KafkaFront;
@@ -129,7 +129,8 @@ public final class NodeRole implements Monitored, AutoCloseable {
                 .withMemory(TopicMemory.ofHeap(Runtime.getRuntime().maxMemory()))
                 .withRelayAbove(relayAbove(config))
                 .withRelayBytes(Limits.ofThisMachine(config.flag(Setting.SMALL)).relayedRequestBytes());
-        node = new Node(info, settings.withRewrites(settings.rewrites().withPacks(Packing.isOn(config))), environment);
+        boolean hasPacks = config.logEngine() == EngineKind.BUILTIN;
+        node = new Node(info, settings.withRewrites(settings.rewrites().withPacks(hasPacks)), environment);
         logs.showDiskTo(node.stages());
         node.stages().watchCpu(new ProcessCpu()::busyPercent);
         monitor = new NodeMonitor(node, gate);

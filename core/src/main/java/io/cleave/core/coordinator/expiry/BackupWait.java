@@ -38,7 +38,7 @@ final class BackupWait {
     private BackupMark lastSeen = BackupMark.NONE;
     private long lastSeenSince;
 
-    /** Between the last two backups that it has seen, or 0. It only decides what the status says, so their dates will do. */
+    /** Between the last two backups that it has seen, or 0. It decides no deletion, so their dates will do. */
     private long intervalMs;
 
     BackupWait(TermClock time, LogEnds logs, Executor thread) {
@@ -90,6 +90,12 @@ final class BackupWait {
     boolean isNextExpected(Table table) {
         return intervalMs <= table.logRetention().grain().toMillis()
                 && time.since(lastSeenSince) < intervalMs + intervalMs / 2;
+    }
+
+    /** Whether no round would wait for longer than this: there are no backups, or they have been seen to come that often. */
+    boolean waitsAtMost(long ms, Table table) {
+        return coveredVersion(table) == Long.MAX_VALUE
+                || (intervalMs > 0 && intervalMs <= ms && time.since(lastSeenSince) <= ms);
     }
 
     /** Why the wait isn't over, for an operator. */

@@ -15,6 +15,7 @@ import java.util.Collection;
 /** Measures how much of the logs is dead, and has {@link ReclaimAge} choose the age at which they are reclaimed. */
 final class EarlyReclaim {
     private static final long SAMPLE_EVERY_MS = 2000;
+    private static final int LEAST_BACKUPS_IN_RETENTION = 4;
 
     private final TermClock time;
     private final OwnerReports reports;
@@ -60,7 +61,7 @@ final class EarlyReclaim {
         return true;
     }
 
-    void adjust(CommitDraft draft, Table table) {
+    void adjust(CommitDraft draft, Table table, BackupWait backups) {
         // The gate is no sign of a kept topic, since it is also turned on as a precaution.
         if (!reports.hasHeardOfKeptRecords()
                 && !reports.allWritePacks()
@@ -76,7 +77,7 @@ final class EarlyReclaim {
         long wantedMs = reports.allWritePacks()
                 ? ReclaimAge.chooseWithPacks(table, usage(table, measured), hasMemory, reports.anyUploadsPacks())
                 : ReclaimAge.choose(table, usage(table, measured), hasMemory);
-        if (wantedMs != table.rounds().earlyAgeMs()) {
+        if (wantedMs != table.rounds().earlyAgeMs() && !wouldBeHeldUp(table, backups)) {
             if (!table.rounds().gated()) {
                 draft.add(new Change.GateExpiry());
             }
@@ -87,6 +88,13 @@ final class EarlyReclaim {
                             : "logs are reclaimed after " + Units.duration(Duration.ofMillis(wantedMs)));
             draft.onLanding(() -> changedAt = time.now());
         }
+    }
+
+    /** Expiry waits for backups once records are rewritten, so one that was taken by hand long ago would stop it for good. */
+    private boolean wouldBeHeldUp(Table table, BackupWait backups) {
+        return !reports.hasHeardOfKeptRecords()
+                && !table.retention().keepsEveryTopic(table.rounds().earlyAgeMs())
+                && !backups.waitsAtMost(table.retention().ageMs() / LEAST_BACKUPS_IN_RETENTION, table);
     }
 
     private static double faded(double sum, long passedMs, long spanMs) {

@@ -89,6 +89,14 @@ final class OwnerReports {
 
     /** In words for an operator. Every node may be saying the same. */
     Optional<String> uploadTrouble() {
+        List<Integer> without = all().stream()
+                .filter(report -> !report.wish().uploads().areOn())
+                .map(report -> report.from().node())
+                .toList();
+        if (anyUploadsPacks() && !without.isEmpty()) {
+            return Optional.of(
+                    "nodes " + without + " lack the objects.url that others have, so they can't read uploaded records");
+        }
         return all().stream()
                 .filter(report -> !report.wish().uploads().trouble().isEmpty())
                 .findFirst()

@@ -86,7 +86,7 @@ public final class RoundRunner {
             advance(draft, table);
             boolean sampled = (table.rounds().gated() || reports.allWritePacks()) && early.sample(table);
             if (sampled && draft.isEmpty() && contentAt == time.now() && !awaitsBackup) {
-                early.adjust(draft, table);
+                early.adjust(draft, table, backups);
             }
             if (draft.isEmpty()) {
                 keptNote.storeIfNew(draft, table);
@@ -118,7 +118,7 @@ public final class RoundRunner {
                             .formatted(Units.bytes(reports.keptBytes())));
         }
         reports.uploadTrouble().ifPresent(holdUps::add);
-        return new Overview.Expiry(reports.keptBytes(), waitedMs, holdUps);
+        return new Overview.Expiry(reports.keptBytes(), waitedMs, holdUps, reports.anyUploadsPacks());
     }
 
     private void advance(CommitDraft draft, Table table) {

@@ -50,8 +50,8 @@ public record Overview(
      * @param waitedMs for how long a round has been waiting for owners
      * @param holdUps in plain words, what holds expiry back
      */
-    public record Expiry(long keptBytes, long waitedMs, List<String> holdUps) {
-        public static final Expiry UNHINDERED = new Expiry(0, 0, List.of());
+    public record Expiry(long keptBytes, long waitedMs, List<String> holdUps, boolean hasObjectStore) {
+        public static final Expiry UNHINDERED = new Expiry(0, 0, List.of(), false);
     }
 
     public record Deed(long atMs, String what) {}

@@ -107,7 +107,7 @@ final class Rewrites {
     }
 
     boolean writesPacks() {
-        return limits.packs() && state.log.formatLevel() >= FormatLevel.EIGHTH;
+        return limits.packs() && state.log.formatLevel() >= FormatLevel.NINTH;
     }
 
     boolean isAwaited() {

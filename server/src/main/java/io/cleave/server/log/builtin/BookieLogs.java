@@ -124,7 +124,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
                 new ChainStore(store),
                 new AddLinks(appender, config.keys(), tables, LogResources.of(config), allocator),
                 Bookies.forReading(config.keys(), tables, LogResources.of(config), allocator),
-                ObjectStorage.configuredBucket());
+                ObjectStorage.configuredBucket(config));
     }
 
     /** Takes everything that reaches the outside world, so that the simulator can stand in for it. */

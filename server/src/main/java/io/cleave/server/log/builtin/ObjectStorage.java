@@ -3,7 +3,9 @@ package io.cleave.server.log.builtin;
 import io.cleave.core.Clock;
 import io.cleave.core.log.ExpiryWish;
 import io.cleave.core.table.Table;
-import io.cleave.server.config.Packing;
+import io.cleave.server.config.Config;
+import io.cleave.server.config.ObjectStore;
+import io.cleave.server.config.Role;
 import io.cleave.server.log.builtin.objects.Bucket;
 import io.cleave.server.log.builtin.objects.ObjectReader;
 import io.cleave.server.log.builtin.objects.S3Bucket;
@@ -25,8 +27,9 @@ final class ObjectStorage implements AutoCloseable {
         reader = new ObjectReader(bucket, chains, tables, clock);
     }
 
-    static Bucket configuredBucket() {
-        return Packing.objectStore()
+    static Bucket configuredBucket(Config config) {
+        return ObjectStore.of(config)
+                .filter(store -> config.roles().contains(Role.NODE))
                 .<Bucket>map(store -> new S3Bucket(store.bucket(), store.region(), store.credentials()))
                 .orElse(Bucket.NONE);
     }
@@ -42,7 +45,7 @@ final class ObjectStorage implements AutoCloseable {
     ExpiryWish.Uploads state() {
         UploadWorker running = worker;
         String trouble = running == null ? "" : running.trouble();
-        return new ExpiryWish.Uploads(running != null, trouble.isEmpty() ? reader.recentDamage() : trouble);
+        return new ExpiryWish.Uploads(!bucket.equals(Bucket.NONE), trouble.isEmpty() ? reader.recentDamage() : trouble);
     }
 
     @Override

@@ -11,6 +11,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.cleave.server.util.ConfigException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -70,6 +71,7 @@ public final class S3Bucket implements Bucket {
 
     /** @param credentials has the lines of an AWS credentials file. It is read again every minute, so that keys can be replaced */
     public S3Bucket(URI bucket, String region, Path credentials) {
+        checkKeysIn(credentials);
         url = CharMatcher.is('/').trimTrailingFrom(bucket.toString());
         clients = Suppliers.memoizeWithExpiration(
                 () -> Client.s3()
@@ -80,6 +82,11 @@ public final class S3Bucket implements Bucket {
                         .build(),
                 1,
                 TimeUnit.MINUTES);
+    }
+
+    /** Throws a {@link ConfigException} unless the file has keys. */
+    public static void checkKeysIn(Path file) {
+        keysIn(file);
     }
 
     @Override
@@ -229,18 +236,26 @@ public final class S3Bucket implements Bucket {
         return code.find() ? code.group(1) : "";
     }
 
+    /** Nothing of the file is ever quoted, and nor is its name, in whose place somebody may have put the key. */
     private static Credentials keysIn(Path file) {
         Properties keys = new Properties();
         try {
             keys.load(new StringReader(Files.readString(file).replace("\uFEFF", "")));
-        } catch (IOException e) {
-            throw new IllegalStateException("its keys can't be read from " + file);
+        } catch (IOException | IllegalArgumentException e) {
+            throw new ConfigException("objects.credentials names no text file that can be read");
+        }
+        if (keys.stringPropertyNames().stream()
+                        .filter(line -> line.startsWith("["))
+                        .count()
+                > 1) {
+            throw new ConfigException("the file of objects.credentials must have only one profile");
         }
         String id = keys.getProperty("aws_access_key_id", "").strip();
         String secret = keys.getProperty("aws_secret_access_key", "").strip();
         String token = keys.getProperty("aws_session_token", "").strip();
-        if (id.isEmpty() || secret.isEmpty()) {
-            throw new IllegalStateException(file + " lacks aws_access_key_id or aws_secret_access_key");
+        if (id.isEmpty() || secret.isEmpty() || !CharMatcher.inRange('!', '~').matchesAllOf(id + token)) {
+            throw new ConfigException(
+                    "the file of objects.credentials needs aws_access_key_id and aws_secret_access_key, each alone on its line");
         }
         return token.isEmpty() ? Credentials.of(id, secret) : Credentials.of(id, secret, token);
     }
