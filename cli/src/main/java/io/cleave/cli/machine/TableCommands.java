@@ -35,6 +35,7 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "table",
+        subcommands = AcceptLostObjectsCommand.class,
         description =
                 "Backs up and restores what the cluster keeps in the store, or goes on from an older copy. See docs/operating/backup.md.")
 public final class TableCommands {
@@ -231,7 +232,7 @@ public final class TableCommands {
         }
     }
 
-    private static StoreSession connect(Path config) {
+    static StoreSession connect(Path config) {
         return new StoreSession(Config.read(config)).awaitConnection(TIMEOUT);
     }
 

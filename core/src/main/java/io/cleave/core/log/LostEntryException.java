@@ -10,7 +10,7 @@ public final class LostEntryException extends RuntimeException {
     public LostEntryException(long logId, long entry) {
         super(
                 "entry " + entry + " of log " + PackTiers.nameOf(logId)
-                        + " was on disks whose loss an operator accepted",
+                        + " was on disks or in an object whose loss an operator accepted",
                 null,
                 false,
                 false);

@@ -18,9 +18,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -42,31 +44,11 @@ class ObjectStoreIT {
     @Test
     void historyLeavesTheDisksAndSurvivesALostDiskAndARestore() throws Exception {
         try (SeaweedFs store = new SeaweedFs(folder.resolve("objects"));
-                LocalCluster cluster = LocalCluster.start(
-                        folder.resolve("cluster"),
-                        store.givenTo(ClusterSpec.ofNodes(3)
-                                .withStoreMembers(1)
-                                .withCoordinators(1)
-                                .withPartitions(3)))) {
-            command(cluster, "family", "add", "shipment.", "--retention=1d", "--yes");
-            command(cluster, "retention", "set", "--age=1s", "--yes");
-            try (CleaveClient client = cluster.endpoints().connect(ClientOptions.DEFAULTS)) {
-                for (String event : EVENTS) {
-                    TOPICS.stream()
-                            .map(topic ->
-                                    client.append(topic, valueOf(topic, event).getBytes(UTF_8)))
-                            .toList()
-                            .forEach(CompletableFuture::join);
-                }
-            }
+                LocalCluster cluster = startWithHistoryIn(store)) {
             Bucket bucket = store.awaitBucket();
             checkAnswers(bucket, store);
             bucket.close();
-
-            await().atMost(PATIENCE)
-                    .pollInterval(Duration.ofSeconds(1))
-                    .ignoreExceptions()
-                    .until(() -> !anyDiskHasARecord(cluster));
+            awaitUploads(cluster);
             requireEveryRecord(cluster);
 
             cluster.node(1).kill();
@@ -78,6 +60,103 @@ class ObjectStoreIT {
             restore(cluster);
             requireEveryRecord(cluster);
         }
+    }
+
+    @Test
+    void aLostObjectIsAnErrorUntilAnOperatorGivesItUp() throws Exception {
+        try (SeaweedFs store = new SeaweedFs(folder.resolve("objects"));
+                LocalCluster cluster = startWithHistoryIn(store);
+                CleaveClient client = cluster.endpoints().connect(ClientOptions.DEFAULTS)) {
+            Bucket bucket = store.awaitBucket();
+            awaitUploads(cluster);
+            assertThat(lostObjects(cluster).succeeded().output()).startsWith("0 of ");
+            String part = firstPartIn(bucket, "cleave/");
+            bucket.delete(part).join();
+            bucket.close();
+
+            Map<String, CompletableFuture<?>> reads =
+                    TOPICS.stream().collect(Collectors.toMap(topic -> topic, topic -> client.read(topic, 0)));
+            await().atMost(PATIENCE)
+                    .until(() -> cluster.admin().status().problems().toString().contains(part));
+            assertThat(lostObjects(cluster).output()).contains(part, "1 of ");
+            List<String> hit = TOPICS.stream()
+                    .filter(topic ->
+                            !reads.get(topic).isDone() || reads.get(topic).isCompletedExceptionally())
+                    .toList();
+            assertThat(hit).isNotEmpty().hasSizeLessThan(TOPICS.size());
+
+            lostObjects(cluster, "--yes").succeeded();
+            TOPICS.forEach(
+                    topic -> client.append(topic, "later".getBytes(UTF_8)).join());
+            for (String topic : TOPICS) {
+                List<String> read = await().atMost(PATIENCE)
+                        .pollDelay(Duration.ZERO)
+                        .ignoreExceptions()
+                        .until(() -> readUpTo(EVENTS.size() + 1, topic, client), values -> !values.isEmpty());
+                assertThat(read).endsWith("later");
+                if (!hit.contains(topic)) {
+                    assertThat(read).hasSize(EVENTS.size() + 1);
+                }
+            }
+            assertThat(lostObjects(cluster).succeeded().output()).startsWith("0 of ");
+        }
+    }
+
+    private LocalCluster startWithHistoryIn(SeaweedFs store) throws IOException, InterruptedException {
+        LocalCluster cluster = LocalCluster.start(
+                folder.resolve("cluster"),
+                store.givenTo(ClusterSpec.ofNodes(3)
+                        .withStoreMembers(1)
+                        .withCoordinators(1)
+                        .withPartitions(3)));
+        try (CleaveClient client = cluster.endpoints().connect(ClientOptions.DEFAULTS)) {
+            command(cluster, "family", "add", "shipment.", "--retention=1d", "--yes");
+            command(cluster, "retention", "set", "--age=1s", "--yes");
+            for (String event : EVENTS) {
+                TOPICS.stream()
+                        .map(topic -> client.append(topic, valueOf(topic, event).getBytes(UTF_8)))
+                        .toList()
+                        .forEach(CompletableFuture::join);
+            }
+        } catch (RuntimeException | AssertionError e) {
+            cluster.close();
+            throw e;
+        }
+        return cluster;
+    }
+
+    private static void awaitUploads(LocalCluster cluster) {
+        await().atMost(PATIENCE)
+                .pollInterval(Duration.ofSeconds(1))
+                .ignoreExceptions()
+                .until(() -> !anyDiskHasARecord(cluster));
+    }
+
+    private static String firstPartIn(Bucket bucket, String prefix) {
+        String name = Collections.min(bucket.list(prefix).join());
+        return name.endsWith("/") ? firstPartIn(bucket, prefix + name) : prefix + name;
+    }
+
+    private static Invocation lostObjects(LocalCluster cluster, String... options)
+            throws IOException, InterruptedException {
+        return Invocation.of(Stream.concat(
+                        Stream.of(
+                                "table",
+                                "accept-lost-objects",
+                                "--config=" + cluster.node(0).folder().configFile()),
+                        Stream.of(options))
+                .toArray(String[]::new));
+    }
+
+    private static List<String> readUpTo(long end, String topic, CleaveClient client) {
+        List<String> read = new ArrayList<>();
+        for (long offset = 0; offset < end; ) {
+            var records = client.read(topic, offset).join();
+            assertThat(records).isNotEmpty();
+            records.forEach(record -> read.add(new String(record.value(), UTF_8)));
+            offset = records.get(records.size() - 1).offset() + 1;
+        }
+        return read;
     }
 
     private void checkAnswers(Bucket bucket, SeaweedFs store) throws IOException {
@@ -130,13 +209,7 @@ class ObjectStoreIT {
     private static void requireEveryRecord(LocalCluster cluster) {
         try (CleaveClient client = cluster.endpoints().connect(ClientOptions.DEFAULTS)) {
             for (String topic : TOPICS) {
-                List<String> read = new ArrayList<>();
-                while (read.size() < EVENTS.size()) {
-                    var records = client.read(topic, read.size()).join();
-                    assertThat(records).isNotEmpty();
-                    records.forEach(record -> read.add(new String(record.value(), UTF_8)));
-                }
-                assertThat(read)
+                assertThat(readUpTo(EVENTS.size(), topic, client))
                         .isEqualTo(EVENTS.stream()
                                 .map(event -> valueOf(topic, event))
                                 .toList());

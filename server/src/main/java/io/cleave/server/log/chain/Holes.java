@@ -42,7 +42,7 @@ public record Holes(List<Run> runs) {
     }
 
     /** What is known of an entry stays, so the new run counts only up to the next of these. */
-    Holes with(Run found) {
+    public Holes with(Run found) {
         long from = skip(found.from());
         long to =
                 runs.stream().mapToLong(Run::from).filter(first -> first > from).reduce(found.to(), Math::min);

@@ -211,6 +211,19 @@ public record Ledger(
                 : new Ledger(id, first, end, copies, ageMs, externalId, beganAt, endedAt, holes.with(gone), upload);
     }
 
+    /** For an uploaded one, whose operator has given those entries up. */
+    public Ledger withLostObjects(Holes lost) {
+        Holes all = holes;
+        for (Holes.Run run : lost.runs()) {
+            all = all.with(run);
+        }
+        return new Ledger(id, first, end, copies, ageMs, externalId, beganAt, endedAt, all, upload);
+    }
+
+    public boolean hasLostObjects() {
+        return isUploaded() && !holes.isEmpty();
+    }
+
     public Ledger withEnding(StoreMoment moment) {
         return new Ledger(id, first, end, copies, ageMs, externalId, beganAt, moment, holes, upload);
     }

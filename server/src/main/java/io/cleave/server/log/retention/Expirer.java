@@ -97,7 +97,7 @@ public final class Expirer {
                     left.ledgers().forEach(ledger -> endedBelow.merge(logId, ledger.end(), Math::max));
                 }
                 if (table.rounds().gated()) {
-                    wantedBelow.put(logId, soonOldBelow(left, logId, table));
+                    wantedBelow.put(logId, Math.max(soonOldBelow(left, logId, table), lostBelow(left)));
                 }
                 boolean isForgotten =
                         PackTiers.isPack(logId) ? isPackForgotten(logId, survey) : isForgotten(writer, table);
@@ -148,6 +148,15 @@ public final class Expirer {
                 : dueMs - GRAINS_AHEAD * table.logRetention().grain().toMillis();
         Chain left = chain.expire(ledger -> ledger.ageMs() >= ageMs, PackTiers.mayReplay(logId, table), Long.MAX_VALUE);
         return left.equals(chain) ? 0 : left.firstKept();
+    }
+
+    /** Owners find out what a lost object has cost them when a round makes them leave its ledger. */
+    private static long lostBelow(Chain chain) {
+        return chain.ledgers().stream()
+                .filter(Ledger::hasLostObjects)
+                .mapToLong(Ledger::end)
+                .max()
+                .orElse(0);
     }
 
     /** A round on full disks may release only the front of an old ledger, where the engine can drop that. */

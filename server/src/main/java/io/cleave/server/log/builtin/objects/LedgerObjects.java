@@ -27,7 +27,7 @@ public record LedgerObjects(String clusterId, long logId, long ledgerId, long fi
             return new Row(part, offset, entry.length, checksumOf(ByteBuffer.wrap(entry)));
         }
 
-        boolean describes(byte[] entry) {
+        public boolean describes(byte[] entry) {
             return equals(of(part, offset, entry));
         }
     }

@@ -6,9 +6,11 @@ import com.google.common.primitives.Bytes;
 import io.cleave.core.Clock;
 import io.cleave.core.archive.ArchiveRecords;
 import io.cleave.core.log.Expired;
+import io.cleave.core.log.LostEntryException;
 import io.cleave.core.table.PackTiers;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.wire.EntryIds;
+import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Ledger;
 import java.io.IOException;
@@ -26,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  * Only the chain can say that anything has expired, so a missing or damaged object is an error. Safe for any thread.
  */
 public final class ObjectReader {
+    public static final String ADVICE =
+            "Check that every node has the same bucket, and put lost objects back, or give them up"
+                    + " with 'cleave table accept-lost-objects'";
+
     /** Fetched at once, for a reader who goes on to the next entries. */
     private static final int ROWS_PER_PAGE = 32;
 
@@ -70,11 +76,14 @@ public final class ObjectReader {
     /** @param id as in {@link EntryIds} */
     public CompletableFuture<byte[]> read(long logId, Ledger uploaded, long id, int expectedRecordBytes) {
         long entry = EntryIds.entryOf(id);
+        if (uploaded.holes().at(entry).isPresent()) {
+            return CompletableFuture.failedFuture(new LostEntryException(logId, entry));
+        }
         return read(LedgerObjects.of(logId, uploaded), id, expectedRecordBytes)
                 .exceptionallyCompose(failure -> Throwables.getRootCause(failure) instanceof DamagedObject damage
                         ? chains.readAfresh(logId)
-                                .thenCompose(chain -> CompletableFuture.failedFuture(
-                                        entry < chain.firstKept() ? new Expired(logId, entry) : noted(damage)))
+                                .thenCompose(
+                                        chain -> CompletableFuture.failedFuture(explained(damage, chain, logId, entry)))
                         : CompletableFuture.failedFuture(failure));
     }
 
@@ -103,8 +112,14 @@ public final class ObjectReader {
         return last != null && clock.nanos() - last.atNanos() < DAMAGE_IS_NEWS_NANOS ? last.text() : "";
     }
 
-    private DamagedObject noted(DamagedObject damage) {
-        lastDamage = new Damage(String.valueOf(damage.getMessage()), clock.nanos());
+    private Exception explained(DamagedObject damage, Chain chain, long logId, long entry) {
+        if (entry < chain.firstKept()) {
+            return new Expired(logId, entry);
+        }
+        if (chain.holeAt(entry).isPresent()) {
+            return new LostEntryException(logId, entry);
+        }
+        lastDamage = new Damage(damage.getMessage() + ". " + ADVICE, clock.nanos());
         return damage;
     }
 

@@ -104,6 +104,7 @@ final class BucketSweeper {
         List<String> missing = new ArrayList<>();
         for (Ledger ledger : chain.ledgers()) {
             if (ledger.isUploaded()
+                    && !ledger.hasLostObjects()
                     && !Uploader.isDue(ledger, clusterId)
                     && !ledgers.contains(ledger.id())
                     && !lookup.hasExpired(ledger.id())) {

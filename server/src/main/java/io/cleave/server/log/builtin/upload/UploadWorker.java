@@ -9,6 +9,7 @@ import io.cleave.core.table.PackTiers;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.bookie.DistrustingBookie;
 import io.cleave.server.log.builtin.objects.Bucket;
+import io.cleave.server.log.builtin.objects.ObjectReader;
 import io.cleave.server.log.builtin.pace.Pacer;
 import io.cleave.server.log.builtin.read.EntryReader;
 import io.cleave.server.log.builtin.repair.RepairPlan;
@@ -141,9 +142,8 @@ public final class UploadWorker implements AutoCloseable {
             LOG.warn("packs stay on the disks for now: {}", failure);
         }
         if (!missing.isEmpty()) {
-            trouble =
-                    "%d uploaded ledgers are missing from the object store, such as %s. Check that every node has the same bucket, or put the objects back"
-                            .formatted(Set.copyOf(missing).size(), missing.get(0));
+            trouble = "%d uploaded ledgers are missing from the object store, such as %s. %s"
+                    .formatted(Set.copyOf(missing).size(), missing.get(0), ObjectReader.ADVICE);
         } else if (failure == null) {
             trouble = "";
         } else if (scheduler.nanos() - workedAtNanos >= REPORT_AFTER_NANOS) {

@@ -55,7 +55,7 @@ final class UploadedCopies {
             Chain chain = lookup.chain(logId);
             List<Ledger> uploaded = Objects.requireNonNull(byLog.get(logId)).stream()
                     .flatMap(ledgerId -> chain.ledger(ledgerId).stream())
-                    .filter(Ledger::isUploaded)
+                    .filter(ledger -> ledger.isUploaded() && !ledger.hasLostObjects())
                     .toList();
             // After the chain, since a first backup leaves its mark before it reads any.
             BackupMark backup = uploaded.isEmpty() ? BackupMark.NONE : scheduler.await(chains.newestBackup());
