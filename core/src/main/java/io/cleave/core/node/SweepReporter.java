@@ -35,7 +35,8 @@ final class SweepReporter {
             return;
         }
         Sweep sweep = sweeps.get();
-        if (!table.rounds().gated() && !sweep.wantsGate() && !sweep.packs().areWritten()) {
+        boolean mayPack = sweep.packs().areWritten() && table.retention().mayPackEveryTopic();
+        if (!table.rounds().gated() && !sweep.wantsGate() && !mayPack) {
             return;
         }
         ExpiryWish wish = environment.logs().expiryWish();

@@ -19,6 +19,9 @@ public record Retention(long ageMs, long maxBytes, long reclaimAfterMs) {
     public static final long AUTOMATIC = 0;
     public static final Retention DEFAULT = of(Duration.ofDays(7));
 
+    /** Of the logs, where the lease holder chooses it. */
+    public static final Duration SHORTEST_EARLY_AGE = Duration.ofSeconds(20);
+
     public static final String RULE = "the retention's age is from 1s to 36500d, and a size limit is 64 MiB or more;"
             + " a time for reclaiming is from 1s to 36500d too, and can't be combined with a size limit";
 
@@ -73,6 +76,11 @@ public record Retention(long ageMs, long maxBytes, long reclaimAfterMs) {
     /** Whether a pack could stay several times as long as logs of that age. A size limit takes the oldest first, whatever their tier. */
     public boolean leavesTimeForPacks(long logAgeMs) {
         return !limitsSize() && (reclaimAfterMs == AUTOMATIC || reclaimAfterMs >= LEAST_LOG_AGES_PER_PACK * logAgeMs);
+    }
+
+    /** Whether the lease holder may have every topic packed, which takes logs that are much shorter than this. */
+    public boolean mayPackEveryTopic() {
+        return !limitsSize() && ofLogs(0).ageMs >= LEAST_LOG_AGES_PER_PACK * SHORTEST_EARLY_AGE.toMillis();
     }
 
     public boolean limitsSize() {

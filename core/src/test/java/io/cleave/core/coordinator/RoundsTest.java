@@ -18,6 +18,7 @@ import io.cleave.core.table.Partition;
 import io.cleave.core.table.Rounds;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +33,7 @@ class RoundsTest {
 
     private ScriptedCluster stage = gated(3);
     private long keptBytes = 1;
+    private Sweep.Packs packs = Sweep.Packs.NONE;
     private long fleetingBytes;
     private long wishedBelow = OLD_ENTRIES;
     private boolean forSize;
@@ -303,10 +305,27 @@ class RoundsTest {
         assertThat(rounds().earlyAgeMs()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "one", "regular"})
+    void ordinaryTopicsArePackedUnlessALoneBackupWouldThenStopExpiry(String backups) {
+        keptBytes = 0;
+        packs = new Sweep.Packs(true, Map.of());
+        fillTheLogs(
+                true, second -> backups.equals("regular") ? second % 10 == 0 : backups.equals("one") && second == 0);
+        assertThat(rounds().earlyAgeMs()).isEqualTo(backups.equals("one") ? 0 : 20_000);
+    }
+
     private void fillTheLogs(boolean fleeting) {
+        fillTheLogs(fleeting, second -> false);
+    }
+
+    private void fillTheLogs(boolean fleeting, LongPredicate hasBackup) {
         stage.ask(new OperatorRequest.SetRetention(600_000L, null, false, "ada"));
         stage.bytesInEach = 1 << 20;
         for (long second = 0; second < 60; second++) {
+            if (hasBackup.test(second)) {
+                takeBackup();
+            }
             // Compaction writes as much again as the clients.
             DiskUsage disk = new DiskUsage(100 * GIB, 90 * GIB, 2 * 6 * (second << 20), DiskUsage.Level.OK);
             stage.nodes.forEach(node -> node.storage = new Control.Storage(disk, false, List.of()));
@@ -424,7 +443,17 @@ class RoundsTest {
         stage.receive(new Control.Swept(
                 stage.member(node).incarnation(),
                 0,
-                new Sweep(round, ranges, false, heldBy, lacksRoom, keptBytes, fleetingBytes, keptBytes == 0, List.of()),
+                new Sweep(
+                        round,
+                        ranges,
+                        false,
+                        heldBy,
+                        lacksRoom,
+                        keptBytes,
+                        fleetingBytes,
+                        keptBytes == 0,
+                        List.of(),
+                        packs),
                 forSize ? new ExpiryWish(LogCut.NONE, old, List.of()) : new ExpiryWish(old, LogCut.NONE, List.of())));
     }
 

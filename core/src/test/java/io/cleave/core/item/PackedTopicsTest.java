@@ -3,6 +3,9 @@ package io.cleave.core.item;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import io.cleave.core.archive.Archive;
+import io.cleave.core.archive.Cleaned;
+import io.cleave.core.archive.Extent;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.log.RecordPosition;
@@ -98,6 +101,28 @@ class PackedTopicsTest {
         assertThatIllegalStateException().isThrownBy(() -> map.put(kept, 1));
         assertThat(map.get(hash)).isNotNull().isNotSameAs(kept);
         assertThat(map.get(pinned.hash())).isSameAs(pinned);
+    }
+
+    @Test
+    void aKeptTopicIsAnObjectOnlyWhileItIsHeld() {
+        Topic topic = put("kept");
+        long hash = topic.hash();
+        append(topic, 1, Append.NO_DIGEST, NOW);
+        Extent block = new Extent(Extent.BLOCK, new RecordPosition(7, 8, 9), 8, topic.end(), NOW, 300);
+        Archive archive = new Archive(0, topic.end(), 300, Cleaned.NOTHING, block, Archive.needsOf(block, List.of()));
+        topic.hold();
+        topic.keepWith(archive);
+        map.put(topic, 1);
+        long counted = map.heapBytes();
+
+        map.packIdle();
+        assertThat(map.get(hash)).isSameAs(topic);
+        map.release(topic);
+        map.packIdle();
+
+        assertThat(objects(map)).isZero();
+        assertThat(map.heapBytes()).isEqualTo(counted).isLessThan(350);
+        assertThat(topicAt(hash).archive()).isEqualTo(archive);
     }
 
     @Test

@@ -58,8 +58,7 @@ public final class Cluster {
     private Cluster(World world, ClusterShape shape, Function<Cluster, LogLayer> logLayer, boolean verifiesStore) {
         this.verifiesStore = verifiesStore;
         this.world = world;
-        ClusterShape packing = Boolean.getBoolean("sim.packs") ? shape.withPacks() : shape;
-        this.shape = Boolean.getBoolean("sim.followers") ? packing.withFollowers() : packing;
+        this.shape = Boolean.getBoolean("sim.followers") ? shape.withFollowers() : shape;
         wire = new SimulatedNetwork(world);
         wire.mostBytesToLogs = shape.mostBytesUnderWay();
         store = new FakeStore(world, wire);

@@ -34,8 +34,8 @@ public record ClusterShape(
                 nodes, machines, coordinators, partitions, topics, gossipDelay, other, patience, formatLevel);
     }
 
-    ClusterShape withPacks() {
-        return withLimits(limits.withRewrites(limits.rewrites().withPacks(true)));
+    ClusterShape withoutPacks() {
+        return withLimits(limits.withRewrites(limits.rewrites().withPacks(false)));
     }
 
     ClusterShape foundedAt(int level) {

@@ -69,7 +69,7 @@ class FamilySimulationTest {
             cluster = new Cluster(
                     world,
                     (deletesMembers && world.chance(0.5)
-                                    ? KeptSimulationTest.drawWithPacks(world)
+                                    ? KeptSimulationTest.drawWithoutPacks(world)
                                     : ClusterShape.draw(world))
                             .foundedAt(FormatLevel.newest()));
             awaitRest();

@@ -89,8 +89,8 @@ class KeptSimulationTest {
         awaitReads(cluster, topics);
     }
 
-    static ClusterShape drawWithPacks(World world) {
-        return ClusterShape.draw(world).withPacks();
+    static ClusterShape drawWithoutPacks(World world) {
+        return ClusterShape.draw(world).withoutPacks();
     }
 
     static RewriteLimits tinyLimits(World world) {

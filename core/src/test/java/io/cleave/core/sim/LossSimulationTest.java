@@ -83,10 +83,10 @@ class LossSimulationTest {
     }
 
     @Test
-    void restoresLossesAndFaultsTakeNoneFromPacks() throws IOException {
+    void restoresLossesAndFaultsTakeNoneWithoutPacks() throws IOException {
         Seeds.runAll(20, "mvn -pl core test -Dtest=LossSimulationTest#*Packs", (seed, trace) -> {
             World world = new World(seed, trace);
-            Story story = new Story(world, KeptSimulationTest.drawWithPacks(world));
+            Story story = new Story(world, KeptSimulationTest.drawWithoutPacks(world));
             if (seed % 2 == 0) {
                 story.play();
             } else {

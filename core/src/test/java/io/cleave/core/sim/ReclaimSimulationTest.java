@@ -5,13 +5,16 @@ import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.log.DiskUsage;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.table.Family;
+import io.cleave.core.table.PackTiers;
 import io.cleave.core.table.Retention;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -38,8 +41,32 @@ class ReclaimSimulationTest {
                 (seed, trace) -> run(
                         seed,
                         trace,
-                        seed % 2 == 0 ? ClusterShape::draw : KeptSimulationTest::drawWithPacks,
+                        seed % 2 == 0 ? ClusterShape::draw : KeptSimulationTest::drawWithoutPacks,
                         ReclaimSimulationTest::changeTheFamily));
+    }
+
+    @Test
+    void theSameHoldsWhenTheLeaseHolderBeginsAndStopsPackingByItself() throws IOException {
+        AtomicInteger packed = new AtomicInteger();
+        Seeds.runAll(24, "mvn -pl core test -Dtest=ReclaimSimulationTest#*Packing*", (seed, trace) -> {
+            World world = new World(seed, trace);
+            Cluster cluster = new Cluster(world, ClusterShape.draw(world));
+            cluster.fakeLogs().disks = new DiskUsage(1L << 42, 1L << 41, 1L << 40, DiskUsage.Level.OK);
+            cluster.await("the ring is dealt out", cluster::isAtRest, Cluster.RECOVERY_BOUND);
+            cluster.fakeLogs().expiry.start(cluster, Duration.ofSeconds(world.between(80, 100)));
+            play(cluster, seed, world.between(10 * SECOND, 60 * SECOND), 4 * EXPIRY_BOUND, () -> {
+                world.runFor(world.between(5 * SECOND, 40 * SECOND));
+                long maxBytes = world.chance(0.15) ? 1L << 50 : Retention.UNLIMITED;
+                cluster.leader()
+                        .request(new OperatorRequest.SetRetention(null, maxBytes, true, "operator"), answer -> {});
+            });
+            if (cluster.fakeLogs().durableEnds().keySet().stream().anyMatch(PackTiers::isPack)) {
+                packed.incrementAndGet();
+            }
+        });
+        assertThat(Seeds.isReplay() || packed.get() >= 12)
+                .as("%s runs packed", packed)
+                .isTrue();
     }
 
     @Test
@@ -71,6 +98,15 @@ class ReclaimSimulationTest {
         Cluster cluster = new Cluster(world, shapes.apply(world));
         cluster.await("the ring is dealt out", cluster::isAtRest, Cluster.RECOVERY_BOUND);
         cluster.fakeLogs().expiry.start(cluster, Duration.ofMillis(world.between(2000, 12_000)));
+        play(cluster, seed, world.between(SECOND, 10 * SECOND), EXPIRY_BOUND, () -> {
+            changeTheRetention(cluster);
+            furtherChange.accept(cluster);
+            world.runFor(world.between(500 * MS, 8 * SECOND));
+        });
+    }
+
+    private static void play(Cluster cluster, long seed, long betweenFaults, long expiryBound, Runnable episode) {
+        World world = cluster.world;
         List<String> names = IntStream.range(0, 4)
                 .mapToObj(i -> "ordinary/" + seed + "/" + i)
                 .toList();
@@ -79,17 +115,15 @@ class ReclaimSimulationTest {
 
         Operator operator = new Operator(cluster, names, world.between(300 * MS, 5 * SECOND));
         cluster.wire.setWeather(BackgroundFaults.draw(world));
-        cluster.nemesis.start(world.between(SECOND, 10 * SECOND));
+        cluster.nemesis.start(betweenFaults);
         for (int change = 0; change < 8; change++) {
-            changeTheRetention(cluster);
-            furtherChange.accept(cluster);
-            world.runFor(world.between(500 * MS, 8 * SECOND));
+            episode.run();
         }
         operator.stop();
         topics.forEach(OrdinaryTopic::stopWriting);
         cluster.heal();
 
-        cluster.await("every record has expired", () -> topics.stream().allMatch(OrdinaryTopic::isEmpty), EXPIRY_BOUND);
+        cluster.await("every record has expired", () -> topics.stream().allMatch(OrdinaryTopic::isEmpty), expiryBound);
     }
 
     private static void changeTheFamily(Cluster cluster) {

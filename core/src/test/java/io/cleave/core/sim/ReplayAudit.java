@@ -31,6 +31,7 @@ final class ReplayAudit {
         "family.isBeingCopied",
         "family.awaitsStart",
         "isPinned",
+        "holds",
         "producers"
     };
 

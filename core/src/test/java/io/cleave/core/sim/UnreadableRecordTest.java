@@ -26,7 +26,7 @@ class UnreadableRecordTest {
             while (wereArchived && topic.view().archive().archivedTo() == 0) {
                 s.world.runFor(SECOND);
             }
-            long away = topic.ownersLog();
+            long away = wereArchived ? topic.view().archive().needs().get(0).logId() : topic.ownersLog();
             logs.unreadable.add(away);
             topic.move();
             topic.append(1);

@@ -11,7 +11,6 @@ import java.time.Duration;
  */
 final class ReclaimAge {
     private static final Duration SHORTEST_AT_MOST = Duration.ofHours(1);
-    private static final Duration SHORTEST_AT_LEAST = Duration.ofSeconds(20);
     private static final int SHORTEST_IN_RETENTION = 32;
 
     /** The age changes only when it is wrong by this much, since every change costs a sweep. */
@@ -33,7 +32,7 @@ final class ReclaimAge {
 
     static long shortestMs(Retention retention) {
         return Math.max(
-                SHORTEST_AT_LEAST.toMillis(),
+                Retention.SHORTEST_EARLY_AGE.toMillis(),
                 Math.min(SHORTEST_AT_MOST.toMillis(), retention.ageMs() / SHORTEST_IN_RETENTION));
     }
 
@@ -70,15 +69,13 @@ final class ReclaimAge {
      */
     static long chooseWithPacks(Table table, Usage usage, boolean hasMemory, boolean areUploaded) {
         Retention retention = table.retention();
-        Retention ofLogs = retention.ofLogs(0);
-        long shortestMs = shortestMs(ofLogs);
-        if (retention.limitsSize() || TOLERANCE * shortestMs > ofLogs.ageMs()) {
+        if (!retention.mayPackEveryTopic()) {
             return 0;
         }
         double packedBytes = areUploaded ? 0 : BYTES_PER_PACKED_BYTE * usage.liveBytes();
         boolean gains = usage.storedBytes() > packedBytes + usage.disks() * NEGLIGIBLE_BYTES_PER_DISK;
         return table.rounds().earlyAgeMs() > 0 || (gains && (hasMemory || retention.keepsEveryTopic(0)))
-                ? shortestMs
+                ? shortestMs(retention.ofLogs(0))
                 : 0;
     }
 }
