@@ -213,7 +213,7 @@ public final class TableCommands {
         if (!yes) {
             return refused(
                     "this loses the records that the store doesn't know of, can empty the topics that have moved since,"
-                            + " can cost compacted and long-lived topics records of any age, and"
+                            + " can cost packed and compacted topics records of any age, and"
                             + " can't be undone. If the store's newest data can be"
                             + " put back, do that instead; otherwise repeat this with --yes");
         }

@@ -35,7 +35,7 @@ final class Undeletion {
         }
         throw AdminException.invalid(
                 "no records came back. A deletion to the end can be undone if it was made at format level 6,"
-                        + " in a topic that is neither compacted nor long-lived, until the start moves again or the records expire");
+                        + " in a topic that isn't compacted, until the start moves again or the records reach the reclaim age");
     }
 
     /** Commit 3aceeb6 took {@code retention.bytes=-1} for a limit of 0. */

@@ -78,9 +78,11 @@ public record Retention(long ageMs, long maxBytes, long reclaimAfterMs) {
         return !limitsSize() && (reclaimAfterMs == AUTOMATIC || reclaimAfterMs >= LEAST_LOG_AGES_PER_PACK * logAgeMs);
     }
 
-    /** Whether the lease holder may have every topic packed, which takes logs that are much shorter than this. */
+    /** Whether the lease holder may have every topic packed, which takes much shorter logs. A time for reclaiming that is no shorter than the age forbids it. */
     public boolean mayPackEveryTopic() {
-        return !limitsSize() && ofLogs(0).ageMs >= LEAST_LOG_AGES_PER_PACK * SHORTEST_EARLY_AGE.toMillis();
+        return !limitsSize()
+                && reclaimAfterMs < ageMs
+                && ofLogs(0).ageMs >= LEAST_LOG_AGES_PER_PACK * SHORTEST_EARLY_AGE.toMillis();
     }
 
     public boolean limitsSize() {

@@ -93,8 +93,10 @@ public final class TopicRetention {
     public static boolean delete(Topic topic, RecordDeletion deletion, int formatLevel) {
         long start = topic.deletedBefore;
         long offset = deletion.beforeOffset();
+        boolean isUndoable = deletion.isToTheEnd()
+                && mayBeSecuredAnew(topic)
+                && formatLevel >= (topic.archive == null ? FormatLevel.SIXTH : FormatLevel.NINTH);
         if (topic.deleteBefore(offset)) {
-            boolean isUndoable = deletion.isToTheEnd() && topic.archive == null && formatLevel >= FormatLevel.SIXTH;
             topic.rare = topic.rare.withEmptiedFrom(isUndoable ? start : -1);
             return true;
         }
@@ -106,11 +108,23 @@ public final class TopicRetention {
         return true;
     }
 
-    /** Says whether the start has moved back. The topic must then be written whole. */
+    /** Its index leads to the batches as they were appended, which may have records that compaction has removed. */
+    private static boolean mayBeSecuredAnew(Topic topic) {
+        return topic.archive == null
+                || (!topic.settings.compacts()
+                        && topic.settings.mayBeMember()
+                        && topic.archive.cleaned().thinnedTo() == 0);
+    }
+
+    /**
+     * Says whether the start has moved back. The topic must then be written whole. A kept topic gets back what the logs still have,
+     * and is secured anew.
+     */
     public static boolean undoEmptying(Topic topic) {
-        if (topic.rare.emptiedFrom() < 0 || topic.archive != null) {
+        if (topic.rare.emptiedFrom() < 0 || !mayBeSecuredAnew(topic) || !topic.canDoWithoutArchive()) {
             return false;
         }
+        topic.archive = null;
         topic.deletedBefore = topic.rare.emptiedFrom();
         topic.rare = topic.rare.withCounters(null).withEmptiedFrom(-1);
         return true;

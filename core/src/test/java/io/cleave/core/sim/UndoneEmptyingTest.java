@@ -8,9 +8,13 @@ import io.cleave.core.node.state.Broker;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.RecordDeletion;
+import io.cleave.core.topic.StoredBatch;
 import io.cleave.core.topic.TopicStateResult;
+import io.cleave.core.topic.settings.TopicSetting;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
@@ -43,6 +47,31 @@ class UndoneEmptyingTest {
             appendTen(s);
             startAfter(s, 12);
             assertThat(startAfter(s, UNDO_EMPTYING)).isEqualTo(12);
+        });
+    }
+
+    @Test
+    void aPackedTopicGetsBackWhatTheLogsStillHaveAndKeepsIt() {
+        Scenario.idle(0, null, ClusterShape.plain(), s -> {
+            ScriptedKeptTopic topic = new ScriptedKeptTopic(s, "t");
+            s.cluster.fakeLogs().expiry.start(s.cluster, Duration.ofSeconds(8));
+            topic.append(0);
+            topic.configure(Map.of(TopicSetting.RETENTION_MS, -1L));
+            s.world.runFor(40 * World.SECOND);
+            topic.append(1);
+            assertThat(startAfter(s, END)).isEqualTo(2);
+            topic.append(2);
+
+            startAfter(s, UNDO_EMPTYING);
+            s.world.runFor(40 * World.SECOND);
+
+            assertThat(topic.view().archive().archivedTo()).isEqualTo(3);
+            assertThat(topic.view().deletedBefore()).isOne();
+            assertThat(topic.view()
+                            .read(s.cluster.fakeLogs().unreleased(), 1, 1 << 20)
+                            .join())
+                    .extracting(StoredBatch::offset)
+                    .containsExactly(1L, 2L);
         });
     }
 

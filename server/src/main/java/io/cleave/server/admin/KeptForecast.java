@@ -24,6 +24,10 @@ final class KeptForecast {
                                     + " longer be spared by the size limit of %s. They could lose all their records, however young.")
                             .formatted(Units.duration(current.age()), age, Units.bytes(wanted.maxBytes())));
         }
+        if (wanted.limitsSizeMoreThan(current)
+                && current.keepsEveryTopic(table.rounds().earlyAgeMs())) {
+            sentences.add("The size limit deletes no record that has been packed already. A shorter age does.");
+        }
         if (wanted.ageMs() < current.ageMs()) {
             sentences.add(
                     ("Topics with cleanup.policy=compact,delete and no retention.ms of their own would lose every key"

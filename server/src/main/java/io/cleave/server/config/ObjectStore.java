@@ -3,6 +3,7 @@ package io.cleave.server.config;
 import io.cleave.core.table.EngineKind;
 import io.cleave.server.util.ConfigException;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -14,8 +15,6 @@ import java.util.regex.Pattern;
  * @param bucket its address, such as https://s3.eu-west-1.amazonaws.com/name
  */
 public record ObjectStore(URI bucket, String region, Path credentials) {
-    private static final Pattern ADDRESS =
-            Pattern.compile("https?://([\\w.-]+|\\[[\\p{XDigit}:]+])(:\\d{1,5})?[\\w./-]*");
     private static final Pattern ON_LOOPBACK = Pattern.compile("localhost|127(\\.\\d+){3}|\\[::1]");
 
     /** It reads no file. */
@@ -29,16 +28,24 @@ public record ObjectStore(URI bucket, String region, Path credentials) {
 
     private static URI bucketAt(String url, Config config) {
         require(config.logEngine() == EngineKind.BUILTIN, "objects.url needs log.engine=builtin");
+        URI bucket = parsed(url);
         require(
-                ADDRESS.matcher(url).matches() && URI.create(url).getHost() != null,
+                url.matches("https?://[^@?#]+") && bucket.getHost() != null,
                 "objects.url must be a bucket's http or https address, without a user's name or a query");
-        URI bucket = URI.create(url);
         require(
                 bucket.getScheme().equals("https")
                         || config.ifGiven(Setting.SECURITY_DIR).isEmpty()
                         || ON_LOOPBACK.matcher(bucket.getHost()).matches(),
                 "with security.dir, objects.url must be an https address, or one on loopback");
         return bucket;
+    }
+
+    private static URI parsed(String url) {
+        try {
+            return new URI(url);
+        } catch (URISyntaxException e) {
+            throw new ConfigException("objects.url isn't an address");
+        }
     }
 
     private static String regionIn(Config config) {

@@ -68,6 +68,15 @@ class ReclaimAgeTest {
                 .isZero();
     }
 
+    @Test
+    void aTimeForReclaimingOfAtLeastTheRetentionKeepsOrdinaryTopicsUnpacked() {
+        long weekMs = Retention.DEFAULT.ageMs();
+        Table never = after(WEEKLY, new Change.PutRetention(new Retention(weekMs, Retention.UNLIMITED, weekMs)));
+
+        assertThat(ReclaimAge.chooseWithPacks(never, usage(1000, 360, 36), true, true))
+                .isZero();
+    }
+
     private static ReclaimAge.Usage usage(double storedGb, double liveGb, double gbPerHour) {
         return new ReclaimAge.Usage(storedGb * GB, liveGb * GB, 0, 3, gbPerHour * GB / HOUR_MS);
     }
