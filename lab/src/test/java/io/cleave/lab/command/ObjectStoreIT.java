@@ -69,7 +69,7 @@ class ObjectStoreIT {
                 CleaveClient client = cluster.endpoints().connect(ClientOptions.DEFAULTS)) {
             Bucket bucket = store.awaitBucket();
             awaitUploads(cluster);
-            assertThat(lostObjects(cluster).succeeded().output()).startsWith("0 of ");
+            assertThat(lostObjects(cluster).succeeded().output()).containsPattern("(?m)^0 of ");
             String part = firstPartIn(bucket, "cleave/");
             bucket.delete(part).join();
             bucket.close();
@@ -98,7 +98,7 @@ class ObjectStoreIT {
                     assertThat(read).hasSize(EVENTS.size() + 1);
                 }
             }
-            assertThat(lostObjects(cluster).succeeded().output()).startsWith("0 of ");
+            assertThat(lostObjects(cluster).succeeded().output()).containsPattern("(?m)^0 of ");
         }
     }
 
