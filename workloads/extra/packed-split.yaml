@@ -1,4 +1,4 @@
-# hot-split while every topic is being packed. With this reclaim_after, logs last 20 s.
+# hot-split while every topic is being packed. With this reclaim_after and the usual retention, logs last 20 s.
 name: packed-split
 cluster: {nodes: 9, machines: 3, partitions: 96}
 topics:

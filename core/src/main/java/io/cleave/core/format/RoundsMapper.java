@@ -72,6 +72,7 @@ final class RoundsMapper {
                 .setKeepsNothing(sweep.keepsNothing())
                 .addAllStuckIn(sweep.stuckIn())
                 .setWritesPacks(sweep.packs().areWritten())
+                .setBytesLeftOutOfPacks(sweep.packs().bytesLeftOut())
                 .addAllPacksNeededFrom(new TreeMap<>(sweep.packs().neededFrom())
                         .entrySet().stream()
                                 .map(need -> frontOf(need.getKey(), need.getValue()))
@@ -105,7 +106,8 @@ final class RoundsMapper {
                                         .collect(Collectors.toMap(
                                                 TableProto.LogFront::getLogId,
                                                 TableProto.LogFront::getBelow,
-                                                Math::min)))),
+                                                Math::min)),
+                                proto.getBytesLeftOutOfPacks())),
                 new ExpiryWish(
                         cutOf(proto.getForAgeList()),
                         cutOf(proto.getForSizeList()),

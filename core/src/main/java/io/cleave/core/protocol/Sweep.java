@@ -32,9 +32,10 @@ public record Sweep(
     /**
      * @param areWritten whether its rewrites go to packs
      * @param neededFrom by the id of a pack's log, the first entry that those ranges needed when they were swept
+     * @param bytesLeftOut the part of {@code keptBytes} that no pack would take
      */
-    public record Packs(boolean areWritten, Map<Long, Long> neededFrom) {
-        public static final Packs NONE = new Packs(false, Map.of());
+    public record Packs(boolean areWritten, Map<Long, Long> neededFrom, long bytesLeftOut) {
+        public static final Packs NONE = new Packs(false, Map.of(), 0);
     }
 
     public Sweep(

@@ -30,6 +30,7 @@ public record Retention(long ageMs, long maxBytes, long reclaimAfterMs) {
     public static final Retention LONGEST = of(MAX_AGE);
     private static final long MIN_SIZE_LIMIT = 64 << 20;
     private static final Duration MAX_GRAIN = Duration.ofHours(1);
+    private static final Duration LEAST_DEFAULT_STAY = Duration.ofHours(1);
     private static final int SHARES_OF_AGE = 8;
     private static final int SHARES_OF_SIZE = 16;
     private static final int LEAST_LOG_AGES_PER_PACK = 4;
@@ -73,16 +74,30 @@ public record Retention(long ageMs, long maxBytes, long reclaimAfterMs) {
         return reclaimAfterMs == AUTOMATIC && !limitsSize();
     }
 
-    /** Whether a pack could stay several times as long as logs of that age. A size limit takes the oldest first, whatever their tier. */
-    public boolean leavesTimeForPacks(long logAgeMs) {
-        return !limitsSize() && (reclaimAfterMs == AUTOMATIC || reclaimAfterMs >= LEAST_LOG_AGES_PER_PACK * logAgeMs);
+    /**
+     * How long a pack may lie unmoved, which bounds how long deleted records stay in it. By default that is just enough for records
+     * with the cluster's retention, which owners trim a little late.
+     */
+    public long longestStayMs() {
+        return reclaimAfterMs == AUTOMATIC || neverReclaimsEarly()
+                ? Math.max(LEAST_DEFAULT_STAY.toMillis(), ageMs + ageMs / 4)
+                : reclaimAfterMs;
     }
 
-    /** Whether the lease holder may have every topic packed, which takes much shorter logs. A time for reclaiming that is no shorter than the age forbids it. */
+    /** Whether a pack could stay several times as long as logs of that age. A size limit takes the oldest first, whatever their tier. */
+    public boolean leavesTimeForPacks(long logAgeMs) {
+        return !limitsSize() && longestStayMs() >= LEAST_LOG_AGES_PER_PACK * logAgeMs;
+    }
+
+    /** Whether the lease holder may have every topic packed, which takes much shorter logs. */
     public boolean mayPackEveryTopic() {
         return !limitsSize()
-                && reclaimAfterMs < ageMs
+                && !neverReclaimsEarly()
                 && ofLogs(0).ageMs >= LEAST_LOG_AGES_PER_PACK * SHORTEST_EARLY_AGE.toMillis();
+    }
+
+    private boolean neverReclaimsEarly() {
+        return reclaimAfterMs == MAX_AGE.toMillis();
     }
 
     public boolean limitsSize() {

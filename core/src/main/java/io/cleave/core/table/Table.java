@@ -134,8 +134,7 @@ public final class Table {
         if (tier == PackTiers.NONE) {
             return logRetention().ageMs();
         }
-        long limitMs = retention().reclaimAfterMs();
-        return Math.min(PackTiers.lifeMs(tier), limitMs == Retention.AUTOMATIC ? Long.MAX_VALUE : limitMs);
+        return Math.min(PackTiers.lifeMs(tier), retention().longestStayMs());
     }
 
     public Rounds rounds() {

@@ -309,7 +309,7 @@ class RoundsTest {
     @ValueSource(strings = {"none", "one", "regular"})
     void ordinaryTopicsArePackedUnlessALoneBackupWouldThenStopExpiry(String backups) {
         keptBytes = 0;
-        packs = new Sweep.Packs(true, Map.of());
+        packs = new Sweep.Packs(true, Map.of(), 0);
         fillTheLogs(
                 true, second -> backups.equals("regular") ? second % 10 == 0 : backups.equals("one") && second == 0);
         assertThat(rounds().earlyAgeMs()).isEqualTo(backups.equals("one") ? 0 : 20_000);

@@ -63,9 +63,8 @@ final class EarlyReclaim {
 
     void adjust(CommitDraft draft, Table table, BackupWait backups) {
         // The gate is no sign of a kept topic, since it is also turned on as a precaution.
-        if (!reports.hasHeardOfKeptRecords()
-                && !reports.allWritePacks()
-                && table.rounds().earlyAgeMs() == 0) {
+        boolean packs = reports.allWritePacks() && table.retention().mayPackEveryTopic();
+        if (!reports.hasHeardOfKeptRecords() && !packs && table.rounds().earlyAgeMs() == 0) {
             return;
         }
         // Owners know what is live only once they have swept at the present age.
@@ -74,8 +73,13 @@ final class EarlyReclaim {
         }
         Collection<Control.PartitionLoad> measured = loads.all().values();
         boolean hasMemory = KeepingMemory.of(loads, nodes).suffices();
-        long wantedMs = reports.allWritePacks()
-                ? ReclaimAge.chooseWithPacks(table, usage(table, measured), hasMemory, reports.anyUploadsPacks())
+        long wantedMs = packs
+                ? ReclaimAge.chooseWithPacks(
+                        table,
+                        usage(table, measured),
+                        hasMemory,
+                        reports.anyUploadsPacks(),
+                        reports.bytesLeftOutOfPacks())
                 : ReclaimAge.choose(table, usage(table, measured), hasMemory);
         if (wantedMs != table.rounds().earlyAgeMs() && !wouldBeHeldUp(table, backups)) {
             if (!table.rounds().gated()) {

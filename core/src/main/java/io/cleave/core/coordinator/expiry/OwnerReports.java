@@ -108,6 +108,12 @@ final class OwnerReports {
         return all().stream().mapToLong(report -> report.sweep().keptBytes()).sum();
     }
 
+    long bytesLeftOutOfPacks() {
+        return all().stream()
+                .mapToLong(report -> report.sweep().packs().bytesLeftOut())
+                .sum();
+    }
+
     /** What has been appended in this term, and won't be wanted for long. */
     long fleetingBytes() {
         return fleetingBytes;

@@ -19,6 +19,9 @@ final class ReclaimAge {
     /** Less than a bookie's file on each disk isn't worth reclaiming early. */
     private static final long NEGLIGIBLE_BYTES_PER_DISK = (256 << 20) / OwnerReports.COPIES;
 
+    /** So much copying for each disk is no burden, however quiet the writers are. */
+    private static final double NEGLIGIBLE_BYTES_PER_MS = 256;
+
     /** A topic is worth this much copying however little it holds. */
     private static final long BYTES_PER_TOPIC = 4 << 10;
 
@@ -62,20 +65,27 @@ final class ReclaimAge {
     }
 
     /**
-     * The same where owners write packs. A record is then copied once or twice whatever the age, so the shortest is best. But a kept
-     * topic takes more memory, so it waits until there is something to gain.
+     * The same where every topic may be packed. A record is then copied once or twice whatever the age, so the shortest is best. But a
+     * kept topic takes more memory, so it waits until there is something to gain.
      *
      * @param areUploaded whether packs leave the disks, which is a gain even if the logs have no dead bytes
+     * @param leftOutBytes of compacted topics, which are still copied once in each age
      */
-    static long chooseWithPacks(Table table, Usage usage, boolean hasMemory, boolean areUploaded) {
+    static long chooseWithPacks(Table table, Usage usage, boolean hasMemory, boolean areUploaded, long leftOutBytes) {
         Retention retention = table.retention();
-        if (!retention.mayPackEveryTopic()) {
-            return 0;
+        Retention ofLogs = retention.ofLogs(0);
+        double copiedPerMs = Math.max(usage.appendedBytesPerMs(), Math.max(1, usage.disks()) * NEGLIGIBLE_BYTES_PER_MS);
+        long bestMs = (long) Math.max(shortestMs(ofLogs), leftOutBytes / copiedPerMs);
+        long presentMs = table.rounds().earlyAgeMs();
+        if (presentMs == 0) {
+            double packedBytes = areUploaded ? 0 : BYTES_PER_PACKED_BYTE * usage.liveBytes();
+            boolean gains = usage.storedBytes() > packedBytes + usage.disks() * NEGLIGIBLE_BYTES_PER_DISK;
+            return gains && bestMs <= ofLogs.ageMs() / 2 && (hasMemory || retention.keepsEveryTopic(0)) ? bestMs : 0;
         }
-        double packedBytes = areUploaded ? 0 : BYTES_PER_PACKED_BYTE * usage.liveBytes();
-        boolean gains = usage.storedBytes() > packedBytes + usage.disks() * NEGLIGIBLE_BYTES_PER_DISK;
-        return table.rounds().earlyAgeMs() > 0 || (gains && (hasMemory || retention.keepsEveryTopic(0)))
-                ? shortestMs(retention.ofLogs(0))
-                : 0;
+        if (bestMs >= TOLERANCE * presentMs || presentMs < shortestMs(ofLogs)) {
+            long longerMs = Math.max(shortestMs(ofLogs), Math.min(bestMs, TOLERANCE * presentMs));
+            return longerMs >= ofLogs.ageMs() ? 0 : longerMs;
+        }
+        return 2 * bestMs <= presentMs ? bestMs : presentMs;
     }
 }

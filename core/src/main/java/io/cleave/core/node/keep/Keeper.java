@@ -63,6 +63,8 @@ public final class Keeper {
     private long nextHash = Long.MIN_VALUE;
     private long keptBytesSoFar;
     private long keptBytes;
+    private long leftOutBytesSoFar;
+    private long leftOutBytes;
 
     public Keeper(
             OwnerState state,
@@ -119,7 +121,7 @@ public final class Keeper {
                 keeping.fleetingBytes(),
                 !sweep.hasMetKeptRecords(),
                 sweep.stuckIn(),
-                new Sweep.Packs(rewrites.writesPacks(), sweep.packsNeededFrom()));
+                new Sweep.Packs(rewrites.writesPacks(), sweep.packsNeededFrom(), leftOutBytes));
     }
 
     private String describeTroubles() {
@@ -201,11 +203,14 @@ public final class Keeper {
                 keeping.stalledFeeds.lookAt(topic, now);
                 lookAfter(topic, now, wallMillis);
                 keptBytesSoFar += keeping.mayBeKeptForReaders(topic) ? sizes.keptBytesOf(topic) : 0;
+                leftOutBytesSoFar += Rewrites.fitsPacks(topic) ? 0 : sizes.keptBytesOf(topic);
             }
         }
         if (through == Long.MAX_VALUE) {
             keptBytes = keptBytesSoFar;
             keptBytesSoFar = 0;
+            leftOutBytes = leftOutBytesSoFar;
+            leftOutBytesSoFar = 0;
             sizes.patrolHasEnded(now);
             keeping.stalledFeeds.forgetThoseThatLeft();
         }

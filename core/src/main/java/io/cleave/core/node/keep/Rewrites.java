@@ -149,15 +149,19 @@ final class Rewrites {
     }
 
     /** A search after a loss must find a thinned topic's blocks in the order in which they were written, which takes one log. */
+    static boolean fitsPacks(Topic topic) {
+        Archive archive = topic.archive();
+        return !topic.settings().compacts()
+                && (archive == null || archive.cleaned().thinnedTo() == 0);
+    }
+
     private PackRules rulesFor(Topic topic) {
         Table table = state.table();
-        Archive archive = topic.archive();
         boolean mayPack = writesPacks()
                 && !state.log.isOutOfSpace()
                 && !packs.isOutOfSpace()
                 && table.retention().leavesTimeForPacks(table.logRetention().ageMs())
-                && !topic.settings().compacts()
-                && (archive == null || archive.cleaned().thinnedTo() == 0);
+                && fitsPacks(topic);
         return mayPack
                 ? new PackRules(
                         table.logRetention().ageMs(), store.keeping.retentionMsOf(topic), TopicRetention.agesOf(topic))

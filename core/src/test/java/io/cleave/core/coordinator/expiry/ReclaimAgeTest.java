@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.table.Change;
 import io.cleave.core.table.FormatLevel;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.PackTiers;
 import io.cleave.core.table.Retention;
 import io.cleave.core.table.Table;
 import org.junit.jupiter.api.Test;
@@ -56,25 +58,43 @@ class ReclaimAgeTest {
 
     @Test
     void withPacksTheLogsAreShortOnceTheyHaveDeadBytesOrAnObjectStore() {
-        assertThat(ReclaimAge.chooseWithPacks(WEEKLY, usage(1000, 360, 36), true, false))
+        assertThat(ReclaimAge.chooseWithPacks(WEEKLY, usage(1000, 360, 36), true, false, 0))
                 .isEqualTo(HOUR_MS);
-        assertThat(ReclaimAge.chooseWithPacks(WEEKLY, usage(400, 360, 36), true, false))
+        assertThat(ReclaimAge.chooseWithPacks(WEEKLY, usage(400, 360, 36), true, false, 0))
                 .isZero();
-        assertThat(ReclaimAge.chooseWithPacks(WEEKLY, usage(400, 360, 36), true, true))
+        assertThat(ReclaimAge.chooseWithPacks(WEEKLY, usage(400, 360, 36), true, true, 0))
                 .isEqualTo(HOUR_MS);
-        assertThat(ReclaimAge.chooseWithPacks(WEEKLY, usage(0.2, 0, 36), true, true))
+        assertThat(ReclaimAge.chooseWithPacks(WEEKLY, usage(0.2, 0, 36), true, true, 0))
                 .isZero();
-        assertThat(ReclaimAge.chooseWithPacks(WEEKLY, usage(1000, 360, 36), false, true))
+        assertThat(ReclaimAge.chooseWithPacks(WEEKLY, usage(1000, 360, 36), false, true, 0))
                 .isZero();
     }
 
     @Test
-    void aTimeForReclaimingOfAtLeastTheRetentionKeepsOrdinaryTopicsUnpacked() {
-        long weekMs = Retention.DEFAULT.ageMs();
-        Table never = after(WEEKLY, new Change.PutRetention(new Retention(weekMs, Retention.UNLIMITED, weekMs)));
+    void compactedTopicsAreNotCopiedFasterThanClientsAppend() {
+        Table hourly = after(WEEKLY, new Change.ReclaimEarly(HOUR_MS));
+        long compacted = (long) (360 * GB);
 
-        assertThat(ReclaimAge.chooseWithPacks(never, usage(1000, 360, 36), true, true))
-                .isZero();
+        assertThat(ReclaimAge.chooseWithPacks(WEEKLY, usage(1000, 360, 36), true, false, compacted))
+                .isBetween(9 * HOUR_MS, 11 * HOUR_MS);
+        assertThat(ReclaimAge.chooseWithPacks(hourly, usage(1000, 360, 36), true, false, compacted))
+                .isEqualTo(4 * HOUR_MS);
+        assertThat(ReclaimAge.chooseWithPacks(hourly, usage(1000, 360, 0), true, false, 1 << 20))
+                .isEqualTo(HOUR_MS);
+    }
+
+    @Test
+    void deletedRecordsLeavePacksWithinTwiceTheRetentionUnlessALongerTimeIsSet() {
+        long weekMs = Retention.DEFAULT.ageMs();
+        long pack = PackTiers.logId(new Incarnation(1, 1), PackTiers.lasting(13.0 * weekMs, 1));
+        Retention never = new Retention(weekMs, Retention.UNLIMITED, Retention.LONGEST.ageMs());
+        Retention patient = new Retention(weekMs, Retention.UNLIMITED, 20 * weekMs);
+
+        assertThat(WEEKLY.reclaimAgeMsOf(pack)).isBetween(weekMs, weekMs * 3 / 2);
+        assertThat(after(WEEKLY, new Change.PutRetention(patient)).reclaimAgeMsOf(pack))
+                .isGreaterThanOrEqualTo(13 * weekMs);
+        assertThat(never.mayPackEveryTopic() || never.leavesTimeForPacks(weekMs))
+                .isFalse();
     }
 
     private static ReclaimAge.Usage usage(double storedGb, double liveGb, double gbPerHour) {

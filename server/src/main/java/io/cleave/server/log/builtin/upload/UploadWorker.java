@@ -46,7 +46,7 @@ public final class UploadWorker implements AutoCloseable {
     /** Whether a log's packs stay for long enough to be worth uploading. */
     public interface Choice {
         /** Shorter stays only gather a topic's records, which would all be fetched again. */
-        Choice LONG_STAYS = (logId, table) -> PackTiers.lifeMs(PackTiers.of(logId))
+        Choice LONG_STAYS = (logId, table) -> table.reclaimAgeMsOf(logId)
                 >= Math.min(
                         Duration.ofDays(1).toMillis(), 24 * table.logRetention().ageMs());
 
