@@ -5,10 +5,7 @@ import io.cleave.core.Futures;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.ObjectStore;
-import io.cleave.server.log.builtin.objects.Bucket;
-import io.cleave.server.log.builtin.objects.S3Bucket;
-import io.cleave.server.log.builtin.upload.LostObjects;
-import io.cleave.server.log.chain.ChainStore;
+import io.cleave.server.log.UploadedRecords;
 import io.cleave.server.store.StoreException;
 import io.cleave.server.store.StoreSession;
 import io.cleave.server.util.ConfigException;
@@ -49,30 +46,26 @@ final class AcceptLostObjectsCommand implements Callable<Integer> {
         Config config = Config.read(configFile);
         ObjectStore address =
                 ObjectStore.of(config).orElseThrow(() -> new ConfigException(configFile + " has no objects.url"));
-        Bucket bucket = new S3Bucket(address.bucket(), address.region(), address.credentials());
         try (StoreSession store = TableCommands.connect(configFile)) {
             store.catchUp();
             if (store.clustersInStore().isEmpty()) {
                 return refused("there is no table under " + store.root());
             }
-            return accept(new LostObjects(bucket, new ChainStore(store)), address);
+            return report(UploadedRecords.findLosses(address, store, suspects, yes), address);
         } catch (StoreException | MalformedException e) {
             return refused(e.getMessage());
         } catch (CompletionException e) {
             return refused(Futures.messageOf(e));
-        } finally {
-            bucket.close();
         }
     }
 
-    private int accept(LostObjects objects, ObjectStore address) {
+    private int report(UploadedRecords.Losses found, ObjectStore address) {
         PrintWriter out = spec.commandLine().getOut();
-        LostObjects.Findings found = objects.find(suspects);
-        found.losses().forEach(loss -> loss.keys().forEach(out::println));
+        found.keys().forEach(out::println);
         out.printf(
                 "%d of %d uploaded ledgers have objects that are missing or damaged in %s.%n",
-                found.losses().size(), found.uploadedLedgers(), address.bucket());
-        if (found.losses().isEmpty()) {
+                found.affectedLedgers(), found.uploadedLedgers(), address.bucket());
+        if (found.keys().isEmpty()) {
             return ExitCodes.OK;
         }
         if (!yes) {
@@ -80,7 +73,6 @@ final class AcceptLostObjectsCommand implements Callable<Integer> {
                     "nothing was changed. Check that this is the cluster's bucket, and put the objects back if you can;"
                             + " otherwise repeat this with --yes");
         }
-        found.losses().forEach(objects::giveUp);
         out.println(
                 "Gave them up. Their topics can be read again after the next round of expiry, and owners log the lost offsets.");
         return ExitCodes.OK;

@@ -4,7 +4,7 @@ import io.cleave.lab.os.LabException;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.ObjectStore;
 import io.cleave.server.config.Setting;
-import io.cleave.server.log.builtin.objects.S3Bucket;
+import io.cleave.server.log.UploadedRecords;
 import io.cleave.server.util.ConfigException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -43,7 +43,7 @@ final class ObjectStoreOptions {
                         Setting.OBJECTS_CREDENTIALS.key(), file.toAbsolutePath().toString()));
         try {
             Config config = new Config(byKey);
-            ObjectStore.of(config).ifPresent(store -> S3Bucket.checkKeysIn(store.credentials()));
+            ObjectStore.of(config).ifPresent(UploadedRecords::checkKeys);
             return config.given();
         } catch (ConfigException e) {
             throw new LabException(String.valueOf(e.getMessage()));
