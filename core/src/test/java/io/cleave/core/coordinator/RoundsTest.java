@@ -33,6 +33,7 @@ class RoundsTest {
 
     private ScriptedCluster stage = gated(3);
     private long keptBytes = 1;
+    private long freeBytes = 90 * GIB;
     private Sweep.Packs packs = Sweep.Packs.NONE;
     private long fleetingBytes;
     private long wishedBelow = OLD_ENTRIES;
@@ -315,6 +316,15 @@ class RoundsTest {
         assertThat(rounds().earlyAgeMs()).isEqualTo(backups.equals("one") ? 0 : 20_000);
     }
 
+    @Test
+    void packingDoesNotBeginWhileItsFirstCopiesWouldFillTheDisks() {
+        keptBytes = 0;
+        packs = new Sweep.Packs(true, Map.of(), 0);
+        freeBytes = 2 * GIB;
+        fillTheLogs(true);
+        assertThat(rounds().earlyAgeMs()).isZero();
+    }
+
     private void fillTheLogs(boolean fleeting) {
         fillTheLogs(fleeting, second -> false);
     }
@@ -327,7 +337,7 @@ class RoundsTest {
                 takeBackup();
             }
             // Compaction writes as much again as the clients.
-            DiskUsage disk = new DiskUsage(100 * GIB, 90 * GIB, 2 * 6 * (second << 20), DiskUsage.Level.OK);
+            DiskUsage disk = new DiskUsage(100 * GIB, freeBytes, 2 * 6 * (second << 20), DiskUsage.Level.OK);
             stage.nodes.forEach(node -> node.storage = new Control.Storage(disk, false, List.of()));
             fleetingBytes = fleeting ? 2 * (second << 20) : 0;
             sweep(0, 1, 2);

@@ -73,14 +73,15 @@ final class EarlyReclaim {
         }
         Collection<Control.PartitionLoad> measured = loads.all().values();
         boolean hasMemory = KeepingMemory.of(loads, nodes).suffices();
+        ReclaimAge.Usage usage = usage(table, measured);
         long wantedMs = packs
                 ? ReclaimAge.chooseWithPacks(
                         table,
-                        usage(table, measured),
-                        hasMemory,
+                        usage,
+                        hasMemory && disksFitPacksOf(usage),
                         reports.anyUploadsPacks(),
                         reports.bytesLeftOutOfPacks())
-                : ReclaimAge.choose(table, usage(table, measured), hasMemory);
+                : ReclaimAge.choose(table, usage, hasMemory);
         if (wantedMs != table.rounds().earlyAgeMs() && !wouldBeHeldUp(table, backups)) {
             if (!table.rounds().gated()) {
                 draft.add(new Change.GateExpiry());
@@ -92,6 +93,13 @@ final class EarlyReclaim {
                             : "logs are reclaimed after " + Units.duration(Duration.ofMillis(wantedMs)));
             draft.onLanding(() -> changedAt = time.now());
         }
+    }
+
+    /** The first round packs all that is live before it frees anything. */
+    private boolean disksFitPacksOf(ReclaimAge.Usage usage) {
+        double each =
+                OwnerReports.COPIES * ReclaimAge.BYTES_PER_PACKED_BYTE * usage.liveBytes() / Math.max(1, usage.disks());
+        return reports.disks().stream().allMatch(disk -> disk.spareBytes() >= each);
     }
 
     /** Expiry waits for backups once records are rewritten, so one that was taken by hand long ago would stop it for good. */

@@ -26,7 +26,7 @@ final class ReclaimAge {
     private static final long BYTES_PER_TOPIC = 4 << 10;
 
     /** With headers, and the time for which a pack outlasts its records. */
-    private static final double BYTES_PER_PACKED_BYTE = 1.5;
+    static final double BYTES_PER_PACKED_BYTE = 1.5;
 
     /** Of the whole cluster, with each byte counted once. */
     record Usage(double storedBytes, double liveBytes, long topics, int disks, double appendedBytesPerMs) {}
@@ -68,10 +68,11 @@ final class ReclaimAge {
      * The same where every topic may be packed. A record is then copied once or twice whatever the age, so the shortest is best. But a
      * kept topic takes more memory, so it waits until there is something to gain.
      *
+     * @param hasRoom whether the nodes' memory and disks allow it to begin
      * @param areUploaded whether packs leave the disks, which is a gain even if the logs have no dead bytes
      * @param leftOutBytes of compacted topics, which are still copied once in each age
      */
-    static long chooseWithPacks(Table table, Usage usage, boolean hasMemory, boolean areUploaded, long leftOutBytes) {
+    static long chooseWithPacks(Table table, Usage usage, boolean hasRoom, boolean areUploaded, long leftOutBytes) {
         Retention retention = table.retention();
         Retention ofLogs = retention.ofLogs(0);
         double copiedPerMs = Math.max(usage.appendedBytesPerMs(), Math.max(1, usage.disks()) * NEGLIGIBLE_BYTES_PER_MS);
@@ -80,7 +81,7 @@ final class ReclaimAge {
         if (presentMs == 0) {
             double packedBytes = areUploaded ? 0 : BYTES_PER_PACKED_BYTE * usage.liveBytes();
             boolean gains = usage.storedBytes() > packedBytes + usage.disks() * NEGLIGIBLE_BYTES_PER_DISK;
-            return gains && bestMs <= ofLogs.ageMs() / 2 && (hasMemory || retention.keepsEveryTopic(0)) ? bestMs : 0;
+            return gains && bestMs <= ofLogs.ageMs() / 2 && (hasRoom || retention.keepsEveryTopic(0)) ? bestMs : 0;
         }
         if (bestMs >= TOLERANCE * presentMs || presentMs < shortestMs(ofLogs)) {
             long longerMs = Math.max(shortestMs(ofLogs), Math.min(bestMs, TOLERANCE * presentMs));
