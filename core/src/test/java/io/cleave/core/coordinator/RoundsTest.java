@@ -320,7 +320,7 @@ class RoundsTest {
     void packingDoesNotBeginWhileItsFirstCopiesWouldFillTheDisks() {
         keptBytes = 0;
         packs = new Sweep.Packs(true, Map.of(), 0);
-        freeBytes = 2 * GIB;
+        freeBytes = 3 * GIB / 2;
         fillTheLogs(true);
         assertThat(rounds().earlyAgeMs()).isZero();
     }

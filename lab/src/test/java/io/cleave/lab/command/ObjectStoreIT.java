@@ -79,9 +79,9 @@ class ObjectStoreIT {
             await().atMost(PATIENCE)
                     .until(() -> cluster.admin().status().problems().toString().contains(part));
             assertThat(lostObjects(cluster).output()).contains(part, "1 of ");
-            List<String> hit = TOPICS.stream()
-                    .filter(topic ->
-                            !reads.get(topic).isDone() || reads.get(topic).isCompletedExceptionally())
+            List<String> hit = reads.entrySet().stream()
+                    .filter(read -> !read.getValue().isDone() || read.getValue().isCompletedExceptionally())
+                    .map(Map.Entry::getKey)
                     .toList();
             assertThat(hit).isNotEmpty().hasSizeLessThan(TOPICS.size());
 
