@@ -15,6 +15,7 @@ import java.util.Collection;
 /** Measures how much of the logs is dead, and has {@link ReclaimAge} choose the age at which they are reclaimed. */
 final class EarlyReclaim {
     private static final long SAMPLE_EVERY_MS = 2000;
+    private static final int LEAST_BACKUPS_IN_RETENTION = 4;
 
     private final TermClock time;
     private final OwnerReports reports;
@@ -60,11 +61,10 @@ final class EarlyReclaim {
         return true;
     }
 
-    void adjust(CommitDraft draft, Table table) {
+    void adjust(CommitDraft draft, Table table, BackupWait backups) {
         // The gate is no sign of a kept topic, since it is also turned on as a precaution.
-        if (!reports.hasHeardOfKeptRecords()
-                && !reports.allWritePacks()
-                && table.rounds().earlyAgeMs() == 0) {
+        boolean packs = reports.allWritePacks() && table.retention().mayPackEveryTopic();
+        if (!reports.hasHeardOfKeptRecords() && !packs && table.rounds().earlyAgeMs() == 0) {
             return;
         }
         // Owners know what is live only once they have swept at the present age.
@@ -73,10 +73,16 @@ final class EarlyReclaim {
         }
         Collection<Control.PartitionLoad> measured = loads.all().values();
         boolean hasMemory = KeepingMemory.of(loads, nodes).suffices();
-        long wantedMs = reports.allWritePacks()
-                ? ReclaimAge.chooseWithPacks(table, usage(table, measured), hasMemory, reports.anyUploadsPacks())
-                : ReclaimAge.choose(table, usage(table, measured), hasMemory);
-        if (wantedMs != table.rounds().earlyAgeMs()) {
+        ReclaimAge.Usage usage = usage(table, measured);
+        long wantedMs = packs
+                ? ReclaimAge.chooseWithPacks(
+                        table,
+                        usage,
+                        hasMemory && disksFitPacksOf(usage),
+                        reports.anyUploadsPacks(),
+                        reports.bytesLeftOutOfPacks())
+                : ReclaimAge.choose(table, usage, hasMemory);
+        if (wantedMs != table.rounds().earlyAgeMs() && !wouldBeHeldUp(table, backups)) {
             if (!table.rounds().gated()) {
                 draft.add(new Change.GateExpiry());
             }
@@ -87,6 +93,20 @@ final class EarlyReclaim {
                             : "logs are reclaimed after " + Units.duration(Duration.ofMillis(wantedMs)));
             draft.onLanding(() -> changedAt = time.now());
         }
+    }
+
+    /** The first round packs all that is live before it frees anything. */
+    private boolean disksFitPacksOf(ReclaimAge.Usage usage) {
+        double each =
+                OwnerReports.COPIES * ReclaimAge.BYTES_PER_PACKED_BYTE * usage.liveBytes() / Math.max(1, usage.disks());
+        return reports.disks().stream().allMatch(disk -> disk.spareBytes() >= each);
+    }
+
+    /** Expiry waits for backups once records are rewritten, so one that was taken by hand long ago would stop it for good. */
+    private boolean wouldBeHeldUp(Table table, BackupWait backups) {
+        return !reports.hasHeardOfKeptRecords()
+                && !table.retention().keepsEveryTopic(table.rounds().earlyAgeMs())
+                && !backups.waitsAtMost(table.retention().ageMs() / LEAST_BACKUPS_IN_RETENTION, table);
     }
 
     private static double faded(double sum, long passedMs, long spanMs) {

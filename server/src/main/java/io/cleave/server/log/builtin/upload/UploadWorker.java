@@ -9,6 +9,7 @@ import io.cleave.core.table.PackTiers;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.bookie.DistrustingBookie;
 import io.cleave.server.log.builtin.objects.Bucket;
+import io.cleave.server.log.builtin.objects.ObjectReader;
 import io.cleave.server.log.builtin.pace.Pacer;
 import io.cleave.server.log.builtin.read.EntryReader;
 import io.cleave.server.log.builtin.repair.RepairPlan;
@@ -45,7 +46,7 @@ public final class UploadWorker implements AutoCloseable {
     /** Whether a log's packs stay for long enough to be worth uploading. */
     public interface Choice {
         /** Shorter stays only gather a topic's records, which would all be fetched again. */
-        Choice LONG_STAYS = (logId, table) -> PackTiers.lifeMs(PackTiers.of(logId))
+        Choice LONG_STAYS = (logId, table) -> table.reclaimAgeMsOf(logId)
                 >= Math.min(
                         Duration.ofDays(1).toMillis(), 24 * table.logRetention().ageMs());
 
@@ -141,9 +142,8 @@ public final class UploadWorker implements AutoCloseable {
             LOG.warn("packs stay on the disks for now: {}", failure);
         }
         if (!missing.isEmpty()) {
-            trouble =
-                    "%d uploaded ledgers are missing from the object store, such as %s. Check that every node has the same bucket, or put the objects back"
-                            .formatted(Set.copyOf(missing).size(), missing.get(0));
+            trouble = "%d uploaded ledgers are missing from the object store, such as %s. %s"
+                    .formatted(Set.copyOf(missing).size(), missing.get(0), ObjectReader.ADVICE);
         } else if (failure == null) {
             trouble = "";
         } else if (scheduler.nanos() - workedAtNanos >= REPORT_AFTER_NANOS) {
