@@ -35,6 +35,7 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "table",
+        subcommands = AcceptLostObjectsCommand.class,
         description =
                 "Backs up and restores what the cluster keeps in the store, or goes on from an older copy. See docs/operating/backup.md.")
 public final class TableCommands {
@@ -212,7 +213,7 @@ public final class TableCommands {
         if (!yes) {
             return refused(
                     "this loses the records that the store doesn't know of, can empty the topics that have moved since,"
-                            + " can cost compacted and long-lived topics records of any age, and"
+                            + " can cost packed and compacted topics records of any age, and"
                             + " can't be undone. If the store's newest data can be"
                             + " put back, do that instead; otherwise repeat this with --yes");
         }
@@ -231,7 +232,7 @@ public final class TableCommands {
         }
     }
 
-    private static StoreSession connect(Path config) {
+    static StoreSession connect(Path config) {
         return new StoreSession(Config.read(config)).awaitConnection(TIMEOUT);
     }
 

@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.group.GroupRequest.Sender;
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.ring.TopicId;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.TopicInfo;
@@ -31,6 +32,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After each step, the logged changes must rebuild the group. */
 class ConsumerProtocolTest {
@@ -111,6 +114,30 @@ class ConsumerProtocolTest {
     }
 
     @Test
+    void alsoInAGroupThatKeepsMoving() {
+        Member member = new Member("member", "");
+        Member next = new Member("next", "");
+        while (member.partitions().isEmpty()) {
+            pass(200);
+            member.beatWith(Map.of());
+        }
+        ask(new ConsumerBeat(ID, member.sender(member.epoch), CLIENT, List.of(), null, List.of(), null, null));
+
+        for (int second = 0; second < 60; second++) {
+            if (second % 10 == 0) {
+                coordinator = new GroupCoordinator(copyOf(replayed), true, new Random(second), nowNanos);
+            }
+            pass(1000);
+            member.beatWith(Map.of());
+            next.beat();
+        }
+
+        KnownBug.stillShows(
+                "moving-group-keeps-an-offer",
+                () -> assertThat(next.partitions()).hasSize(4));
+    }
+
+    @Test
     void aMemberThatDoesNotLetGoIsAskedAndThenRemoved() {
         Member stuck = settled(new Member("stuck", ""));
         Member waiting = new Member("waiting", "");
@@ -160,6 +187,30 @@ class ConsumerProtocolTest {
             }
             assertThat(replayed.members()).hasSize(second < 45 ? 3 : 2);
             pass(1000);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {400, 1000, 3000})
+    void soDoesOneThatNeverStaysForAsLongAsAMemberMayBeSilent(int stayMs) {
+        Member live = new Member("live", "");
+        Member slow = new Member("slow", "");
+        settled(live, slow, new Member("dead", ""));
+
+        for (int millis = 0; millis < 60_000; millis += 200) {
+            if (millis % stayMs == 0) {
+                coordinator = new GroupCoordinator(copyOf(replayed), true, new Random(millis), nowNanos);
+            }
+            if (millis % 3000 == 0) {
+                assertThat(live.beat()).isEqualTo(NONE);
+            }
+            if (millis % 25_000 == 24_000) {
+                assertThat(slow.beat()).isEqualTo(NONE);
+            }
+            if (millis < 45_000 || millis > 45_000 + stayMs) {
+                assertThat(replayed.members()).hasSize(millis < 45_000 ? 3 : 2);
+            }
+            pass(200);
         }
     }
 
