@@ -21,13 +21,11 @@ import io.cleave.core.protocol.Control.Adoption;
 import io.cleave.core.protocol.Control.CopyProgress;
 import io.cleave.core.protocol.Control.Heartbeat;
 import io.cleave.core.protocol.Control.Join;
-import io.cleave.core.protocol.Control.LookAt;
 import io.cleave.core.protocol.Control.PartitionLoad;
 import io.cleave.core.protocol.Control.Slice;
 import io.cleave.core.protocol.Control.Survey;
 import io.cleave.core.protocol.Control.Surveyed;
 import io.cleave.core.protocol.ExpiryTrouble;
-import io.cleave.core.protocol.Gossip;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.protocol.TurnedAway;
 import io.cleave.core.ring.Address;
@@ -77,7 +75,7 @@ final class ScriptedCluster implements Clock {
     private static final int STEP_MS = 20;
 
     /** A node that says what the test has set. */
-    static final class Actor {
+    static final class Actor extends Orders {
         final NodeInfo info;
         long run = 1;
         long heartbeatMs = 100;
@@ -89,14 +87,8 @@ final class ScriptedCluster implements Clock {
         boolean failsToRead;
         boolean replays;
         long logStalledMs;
-        long toldVersion;
-        long toldTimeoutMs;
-        int warnings;
         int machineBusyPercent;
         Timings timings = Timings.UNKNOWN;
-        List<Integer> toldSlow = List.of();
-        List<HashRange> warnedOf = List.of();
-        Incarnation following = Incarnation.NONE;
         TopicMemory memory = ROOMY;
         Control.Storage storage = Control.Storage.UNKNOWN;
 
@@ -440,18 +432,9 @@ final class ScriptedCluster implements Clock {
         messagesSent++;
         if (to.port() < 0 || nodes.get(to.port()).silent) {
             return;
-        } else if (message instanceof LookAt lookAt) {
-            nodes.get(to.port()).toldSlow = lookAt.slowNodes();
-            nodes.get(to.port()).toldVersion = lookAt.version();
-            nodes.get(to.port()).toldTimeoutMs = lookAt.nodeTimeoutMs();
-        } else if (message instanceof Gossip.Commits sent) {
-            sent.commits().forEach(commit -> nodes.get(to.port()).toldVersion = commit.version());
-        } else if (message instanceof Control.Suspected warning) {
-            nodes.get(to.port()).warnedOf = warning.ranges();
-            nodes.get(to.port()).warnings++;
-        } else if (message instanceof Control.Follow follow) {
-            nodes.get(to.port()).following = follow.writer();
-        } else if (message instanceof Control.Shed order) {
+        }
+        nodes.get(to.port()).note(message);
+        if (message instanceof Control.Shed order) {
             takerByGiver.put(to.port(), order.taker());
         } else if (message instanceof Control.RetentionPoll poll && nodes.get(to.port()).pledges) {
             var pledge = new Control.RetentionPledge(member(to.port()).incarnation(), poll.tableVersion(), 0);
