@@ -7,11 +7,13 @@ import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
+import io.cleave.core.table.Partition;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.Append;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -22,6 +24,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** Decides whether an owner's writers should go through relays, and through which. */
@@ -252,8 +255,12 @@ public final class RelayAdvisor {
                 ranked.put(new SplittableRandom((long) hotRange << 32 | member.id()).nextLong(), member);
             }
         }
-        List<Member> quick =
-                ranked.values().stream().filter(member -> !times.isSlow(member)).toList();
+        // Writers have no connection to a node that owns nothing.
+        Set<Incarnation> owners = table.partitions().stream().map(Partition::owner).collect(Collectors.toSet());
+        List<Member> quick = ranked.values().stream()
+                .filter(member -> !times.isSlow(member))
+                .sorted(Comparator.comparing(member -> !owners.contains(member.incarnation())))
+                .toList();
         boolean areEnough = quick.size() >= Math.max(MIN_RELAYS, Math.min(MAX_RELAYS, ranked.size()) / 2);
         Set<String> machines = new HashSet<>();
         Set<Integer> chosen = new LinkedHashSet<>();

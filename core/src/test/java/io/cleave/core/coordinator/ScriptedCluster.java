@@ -60,6 +60,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -168,13 +169,16 @@ final class ScriptedCluster implements Clock {
     }
 
     ScriptedCluster(List<Actor> founders, int partitions, int formatLevel, int followTopics) {
-        settings = new CoordinatorSettings(
+        this(founders, partitions, formatLevel, settings -> settings.followingFrom(followTopics));
+    }
+
+    ScriptedCluster(List<Actor> founders, int partitions, int formatLevel, UnaryOperator<CoordinatorSettings> change) {
+        settings = change.apply(new CoordinatorSettings(
                         SETTINGS.nodeTimeout(),
                         SETTINGS.grace(),
                         SETTINGS.splitDeadline(),
                         founders.size(),
-                        SETTINGS.hotAbove())
-                .followingFrom(followTopics);
+                        SETTINGS.hotAbove()));
         commit(new Change.Seed("test", partitions), 1);
         if (formatLevel > FormatLevel.FIRST) {
             commit(new Change.RaiseFormatLevel(formatLevel), 1);

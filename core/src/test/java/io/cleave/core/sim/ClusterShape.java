@@ -111,6 +111,7 @@ public record ClusterShape(
                                 Duration.ofMillis(world.between(1000, 8000)),
                                 nodes,
                                 world.chance(0.5) ? 1 : 0)
-                        .followingFrom(world.chance(0.5) ? 1 : 0));
+                        .followingFrom(world.chance(0.5) ? 1 : 0)
+                        .withOwnersPerMachine(nodes % 2));
     }
 }

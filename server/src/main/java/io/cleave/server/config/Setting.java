@@ -137,6 +137,15 @@ public enum Setting {
             Kind.NUMBER,
             "1000",
             "the load from which the policy finds a partition worth moving off a slow or full owner; 0 is never"),
+    /**
+     * With 1, a machine of eight quiet nodes takes about half the CPU. It is off because a failover is then as large as eight, and because
+     * nodes with cores of their own gain little. Set it where each node has about one core. See journal/spare-nodes.md.
+     */
+    MACHINE_OWNERS(
+            "machine.owners",
+            Kind.NUMBER,
+            "0",
+            "how many of a machine's nodes share its partitions, while the others stand by for what doesn't fit; 0 is all"),
     GRACE("coordinator.grace", Kind.DURATION, "10s", "the extra wait when several machines fall silent at once"),
     SPLIT_DEADLINE("split.deadline", Kind.DURATION, "30s", "how long a split may go without progress"),
 

@@ -288,7 +288,8 @@ final class Term implements AutoCloseable {
                 config.number(Setting.HOT_ABOVE),
                 config.number(Setting.FOLLOW_ABOVE),
                 config.number(Setting.FOLLOW_ABOVE) == 0 ? 0 : CoordinatorSettings.USUAL_FOLLOW_TOPICS,
-                config.number(Setting.RELIEF_ABOVE));
+                config.number(Setting.RELIEF_ABOVE),
+                config.number(Setting.MACHINE_OWNERS));
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.cleave.core.coordinator.balance;
 
 import io.cleave.core.coordinator.membership.FailureDetector;
 import io.cleave.core.coordinator.membership.Placement;
+import io.cleave.core.coordinator.membership.Spares;
 import io.cleave.core.coordinator.state.CommitDraft;
 import io.cleave.core.coordinator.state.CoordinatorSettings;
 import io.cleave.core.coordinator.state.PartitionLoads;
@@ -99,9 +100,11 @@ public final class Rebalancer {
             return;
         }
         lookedAt = time.now();
+        Spares spares = new Spares(index, failureDetector);
         sharing = index.table().members().stream()
                 .filter(member ->
                         !failureDetector.isRetiring(member) && failureDetector.writableForMs(member.incarnation()) >= 0)
+                .filter(member -> !spares.contains(member.id()))
                 .toList();
         List<Incarnation> destinations =
                 sharing.stream().map(Member::incarnation).toList();
@@ -225,8 +228,10 @@ public final class Rebalancer {
 
     private List<Move> evenOut(long room, TableIndex index) {
         Evenness evenness = new Evenness(sharing, index, loads);
+        Spares spares = new Spares(index, failureDetector);
         List<Member> fit = index.table().members().stream()
                 .filter(node -> failureDetector.isFit(node.incarnation()) && !failureDetector.isRetiring(node))
+                .filter(node -> !spares.contains(node.id()))
                 .toList();
         MovePlanner planner = new MovePlanner(
                 fit,

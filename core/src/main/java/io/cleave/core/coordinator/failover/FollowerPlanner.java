@@ -138,9 +138,12 @@ public final class FollowerPlanner {
                 boolean isLarge = isLarge(writer, 1, index);
                 Predicate<Member> suits = member ->
                         suits(member, writer, index, placement) && (isLarge || isQuiet(member, writer, index));
+                // The owners, whose code is compiled, are kept for the very busy writers.
+                boolean prefersSpare = !isBusy(writer, 1, index);
                 free.stream()
-                        .filter(suits)
+                        .filter(member -> prefersSpare && placement.isSpare(member) && suits.test(member))
                         .findFirst()
+                        .or(() -> free.stream().filter(suits).findFirst())
                         .or(() -> isLarge
                                 ? takeFromAnother(writer, suits, free, followers, index, placement)
                                 : Optional.empty())

@@ -52,6 +52,7 @@ public final class FailureDetector {
     public final SlowNodes slowNodes;
     final GracePeriod grace;
     final MachineHealth machineHealth;
+    final int ownersPerMachine;
 
     private final TermClock time;
     private final long timeoutMs;
@@ -78,6 +79,7 @@ public final class FailureDetector {
         this.time = time;
         timeoutMs = settings.nodeTimeout().toMillis();
         graceMs = settings.grace().toMillis();
+        ownersPerMachine = settings.ownersPerMachine();
         grace = new GracePeriod(time, graceMs);
         machineHealth = new MachineHealth(time, timeoutMs);
         slowNodes = new SlowNodes(time, timeoutMs);

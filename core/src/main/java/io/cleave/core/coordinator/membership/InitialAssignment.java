@@ -38,6 +38,10 @@ public final class InitialAssignment {
         if (founders.isEmpty() || !(founders.size() >= settings.foundingNodes() || nobodyElseComes || waitedEnough)) {
             return;
         }
+        Spares spares = new Spares(index, failureDetector);
+        founders = founders.stream()
+                .filter(founder -> !spares.contains(founder.node()))
+                .toList();
         for (int i = 0; i < unowned.size() && !draft.isFull(); i++) {
             Partition partition = unowned.get(i);
             draft.pass(partition, founders.get((int) (partition.id() % founders.size())));

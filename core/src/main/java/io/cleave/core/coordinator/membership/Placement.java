@@ -58,6 +58,7 @@ public final class Placement {
     private final PartitionLoads loads;
     private final TableIndex index;
     private final List<Member> fit;
+    private final Spares spares;
 
     /** Added up when it is first asked for, since a node that gets its own partitions back is compared with nobody. */
     private final Map<Incarnation, Burden> burdens = new HashMap<>();
@@ -66,6 +67,7 @@ public final class Placement {
         this.failureDetector = failureDetector;
         this.loads = loads;
         this.index = index;
+        spares = new Spares(index, failureDetector);
         fit = index.table().members().stream()
                 .filter(member -> failureDetector.isFit(member.incarnation()))
                 .toList();
@@ -206,6 +208,10 @@ public final class Placement {
         return !failureDetector.followedBy(member.incarnation()).equals(Incarnation.NONE);
     }
 
+    public boolean isSpare(Member member) {
+        return spares.contains(member.id());
+    }
+
     /** Whether it causes waits at present. */
     public boolean isSlow(Member member) {
         return failureDetector.slowNodes.isSlow(member.id());
@@ -271,6 +277,7 @@ public final class Placement {
     private Burden burdenOf(Incarnation node) {
         return burdens.computeIfAbsent(node, absent -> {
             Burden burden = new Burden();
+            burden.weight = spares.contains(node.node()) ? Spares.NOTIONAL_LOAD : 0;
             index.ownedBy(node).forEach(partition -> add(burden, partition));
             return burden;
         });

@@ -14,6 +14,7 @@ import java.time.Duration;
  * @param followAbove the appends a second from which another node follows a node's log; 0 is never
  * @param followTopics the topics from which a node's log has followers, however busy those are; 0 is never.
  * @param relieveAbove the load from which a partition is worth a move to relieve its owner; 0 is never
+ * @param ownersPerMachine how many of a machine's nodes share its partitions while they have room; 0 is all
  */
 public record CoordinatorSettings(
         Duration nodeTimeout,
@@ -23,7 +24,8 @@ public record CoordinatorSettings(
         int hotAbove,
         int followAbove,
         int followTopics,
-        int relieveAbove) {
+        int relieveAbove,
+        int ownersPerMachine) {
     public static final int USUAL_RELIEVE_ABOVE = 1000;
 
     /** A log with fewer topics is replayed in about the time that it takes to close it. */
@@ -36,7 +38,7 @@ public record CoordinatorSettings(
             int foundingNodes,
             int hotAbove,
             int followAbove) {
-        this(nodeTimeout, grace, splitDeadline, foundingNodes, hotAbove, followAbove, 0, USUAL_RELIEVE_ABOVE);
+        this(nodeTimeout, grace, splitDeadline, foundingNodes, hotAbove, followAbove, 0, USUAL_RELIEVE_ABOVE, 0);
     }
 
     public CoordinatorSettings(
@@ -50,12 +52,17 @@ public record CoordinatorSettings(
 
     public CoordinatorSettings followingFrom(int topics) {
         return new CoordinatorSettings(
-                nodeTimeout, grace, splitDeadline, foundingNodes, hotAbove, followAbove, topics, relieveAbove);
+                nodeTimeout, grace, splitDeadline, foundingNodes, hotAbove, followAbove, topics, relieveAbove, ownersPerMachine);
     }
 
     public CoordinatorSettings relievingAbove(int load) {
         return new CoordinatorSettings(
-                nodeTimeout, grace, splitDeadline, foundingNodes, hotAbove, followAbove, followTopics, load);
+                nodeTimeout, grace, splitDeadline, foundingNodes, hotAbove, followAbove, followTopics, load, ownersPerMachine);
+    }
+
+    public CoordinatorSettings withOwnersPerMachine(int owners) {
+        return new CoordinatorSettings(
+                nodeTimeout, grace, splitDeadline, foundingNodes, hotAbove, followAbove, followTopics, relieveAbove, owners);
     }
 
     /** Whether slow and full owners lose load in this table. */
