@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.apache.kafka.common.protocol.types.RawTaggedField;
 
-/** Writes and reads {@link Tags#CHECK_ONLY} and {@link Tags#TOPIC_LIFE}. */
+/** Writes and reads {@link Tags#CHECK_ONLY}, {@link Tags#TOPIC_LIFE} and {@link Tags#NEXT_OFFSET}. */
 public final class CheckTags {
     private CheckTags() {}
 
@@ -23,10 +23,20 @@ public final class CheckTags {
     }
 
     public static OptionalLong lifeIn(List<RawTaggedField> fields) {
-        return fields.stream()
-                .filter(field -> field.tag() == Tags.TOPIC_LIFE)
-                .mapToLong(field -> ByteBuffer.wrap(field.data()).getLong())
-                .findAny();
+        return longIn(Tags.TOPIC_LIFE, fields);
+    }
+
+    public static OptionalLong nextOffsetIn(List<RawTaggedField> fields) {
+        return longIn(Tags.NEXT_OFFSET, fields);
+    }
+
+    private static OptionalLong longIn(int tag, List<RawTaggedField> fields) {
+        for (RawTaggedField field : fields) {
+            if (field.tag() == tag) {
+                return OptionalLong.of(ByteBuffer.wrap(field.data()).getLong());
+            }
+        }
+        return OptionalLong.empty();
     }
 
     public static RawTaggedField readsUncommitted() {

@@ -20,8 +20,8 @@ public final class Tags {
     public static final int RING_UPDATE = 10_001;
 
     /**
-     * In a Fetch that opens a session, and empty: the reader takes records with a high watermark of -1. Those are sent as
-     * soon as they are durable, while saying where a topic ends takes a further log write.
+     * In a Fetch that opens a session: the reader takes records with a high watermark of -1. Those are sent as
+     * soon as they are durable, while saying where a topic ends takes a further log write. With a byte, it also takes {@link #NEXT_OFFSET}.
      */
     public static final int LIVE = 10_002;
 
@@ -103,6 +103,12 @@ public final class Tags {
 
     /** In a partition of the response to a Fetch that names a ring: its topic's life, as 8 big-endian bytes. */
     public static final int TOPIC_LIFE = 10_028;
+
+    /**
+     * On a partition of a response to a live reader whose {@link #LIVE} isn't empty: the offset, in 8 bytes, to which its session has
+     * moved by itself. The reader needn't name the partition again unless it is elsewhere.
+     */
+    public static final int NEXT_OFFSET = 10_029;
 
     /**
      * In an ApiVersions request, as 8 bytes: who makes the changes that follow on this connection. It comes with {@link

@@ -97,7 +97,7 @@ final class FetchSession {
                 .setSessionEpoch(epoch)
                 .setTopics(named.stream().map(ReadCursor::asked).toList());
         if (full) {
-            request.unknownTaggedFields().add(new RawTaggedField(Tags.LIVE, new byte[0]));
+            request.unknownTaggedFields().add(new RawTaggedField(Tags.LIVE, new byte[] {1}));
         } else {
             request.setForgottenTopicsData(FetchShares.take(forgotten, gone -> gone).stream()
                     .map(gone -> new ForgottenTopic().setTopic(gone.topic()).setPartitions(List.of(gone.index())))

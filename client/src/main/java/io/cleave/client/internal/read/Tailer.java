@@ -7,6 +7,7 @@ import io.cleave.client.internal.transport.Backoff;
 import io.cleave.client.internal.transport.BackoffQueue;
 import io.cleave.client.internal.transport.Destinations;
 import io.cleave.client.internal.transport.Transport;
+import io.cleave.common.CheckTags;
 import io.cleave.core.Clock;
 import io.cleave.core.ring.PartitionRef;
 import java.util.LinkedHashMap;
@@ -165,7 +166,9 @@ public final class Tailer implements Activity {
             long before = follower.offset;
             switch (follower.take(answer, listener, session.node, sentAtNanos)) {
                 case MORE, CROWDED_OUT -> {
-                    if (follower.offset > before) {
+                    long nodesOffset =
+                            CheckTags.nextOffsetIn(answer.unknownTaggedFields()).orElse(before);
+                    if (follower.offset != nodesOffset) {
                         session.advanced(follower);
                     }
                 }

@@ -362,10 +362,9 @@ public final class RequestHandler {
     public Appended add(Append append, Topic topic, LocalPartition local) {
         boolean isFed = state.unfed.appending(topic, append.batch().remaining(), nowNanos);
         long appendTime = topic.settings().stampsAppends() ? nowMillis : Appended.NO_TIME;
-        long offset = topic.store(
-                appendTime == Appended.NO_TIME ? append : append.stamped(appendTime, environment.batches()),
-                state.log,
-                nowMillis);
+        Append stored = appendTime == Appended.NO_TIME ? append : append.stamped(appendTime, environment.batches());
+        long offset = topic.store(stored, state.log, nowMillis);
+        environment.watcher().appended(topic, offset, stored);
         store.keeping.appended(topic.settings(), append.batch().remaining());
 
         local.meter.appended(append);

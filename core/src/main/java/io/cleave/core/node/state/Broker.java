@@ -9,6 +9,7 @@ import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.PartitionPage;
 import io.cleave.core.topic.RecordDeletion;
+import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicStateResult;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +74,9 @@ public interface Broker {
          * @return whether somebody wants to be shown the topic once this change is {@link #durable}
          */
         boolean changed(long hash);
+
+        /** Comes before {@link #changed}, for a batch that isn't durable yet. Both are lent for this call, and must stay as they are. */
+        default void appended(Topic topic, long offset, Append stored) {}
 
         /**
          * How topics stood at the end of an entry that is now durable. Their records are safe to hand out. Their

@@ -8,6 +8,7 @@ import java.time.Duration;
  */
 public final class Appetite {
     private static final int LARGEST_FACTOR = 8;
+    static final int FIRST_BYTES_WHEN_SHORT = 64 << 10;
     private static final long QUICK_NANOS = Duration.ofMillis(400).toNanos();
 
     private final int usualBytes;
@@ -24,8 +25,25 @@ public final class Appetite {
     }
 
     public int bytesFor(long askedAtNanos) {
-        long away = Math.max(QUICK_NANOS / 2, askedAtNanos - answeredAtNanos);
-        return (int) Math.max(usualBytes, Math.min((long) LARGEST_FACTOR * usualBytes, lastBytes * QUICK_NANOS / away));
+
+        return (int) Math.max(usualBytes, Math.min((long) LARGEST_FACTOR * usualBytes, takenQuickly(askedAtNanos)));
+    }
+
+    /**
+     * While the memory for responses is short: what it is known to take quickly. A slow reader would otherwise keep a whole response
+     * there for a minute, and so would each of hundreds that begin together. A quick one doubles this with every fetch.
+     */
+    int bytesWhenShort(long askedAtNanos) {
+        return (int) Math.min(usualBytes, Math.max(FIRST_BYTES_WHEN_SHORT, takenQuickly(askedAtNanos)));
+    }
+
+    private long takenQuickly(long askedAtNanos) {
+        return lastBytes * QUICK_NANOS / Math.max(QUICK_NANOS / 2, askedAtNanos - answeredAtNanos);
+    }
+
+    /** Whether its last response was so large that waiting wouldn't make the next one cheaper. */
+    boolean isCatchingUp() {
+        return lastBytes >= usualBytes / 2;
     }
 
     public void answered(long bytes, long nowNanos) {

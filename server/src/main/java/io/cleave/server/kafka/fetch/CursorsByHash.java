@@ -40,6 +40,10 @@ final class CursorsByHash {
         return byHash.containsKey(hash);
     }
 
+    boolean hasSeveral(long hash) {
+        return byHash.get(hash) instanceof LinkedHashSet;
+    }
+
     void add(SessionCursor cursor) {
         byHash.merge(cursor.hash(), Set.of(cursor), (readers, added) -> {
             Set<SessionCursor> more = readers instanceof LinkedHashSet ? readers : new LinkedHashSet<>(readers);

@@ -202,6 +202,9 @@ public final class Fetcher {
         closeSession(id);
         boolean live = asked.unknownTaggedFields().stream().anyMatch(field -> field.tag() == Tags.LIVE);
         Session session = new Session(id, live, FetchMessages.readsCommitted(asked), api.watches(), thread);
+        if (asked.unknownTaggedFields().stream().anyMatch(field -> field.tag() == Tags.LIVE && field.size() > 0)) {
+            session.moveByItself();
+        }
         sessions.put(id, session);
         return session;
     }

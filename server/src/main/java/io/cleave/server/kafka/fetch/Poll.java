@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -33,6 +34,9 @@ final class Poll {
 
     /** A log that has since stalled is then found out by this poll, and not only by the next. */
     private static final long RECENT_PROOF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private static final int FEW_SESSIONS = 16;
+    private static final CompletableFuture<Void> ALL_RECENT = CompletableFuture.completedFuture(null);
 
     private final FetchApi api;
     private final KafkaRequest request;
@@ -53,6 +57,9 @@ final class Poll {
     private final int minBytes;
     private final long waitNanos;
     private final Map<SessionCursor, PollResult> findings = new LinkedHashMap<>();
+
+    /** Null unless its reader is one of a crowd that keeps up. */
+    private final @Nullable LiveTurns turns;
 
     private @Nullable Future<?> timeout;
     private @Nullable NextResponse prepared;
@@ -83,10 +90,14 @@ final class Poll {
         session = report.session();
         mode = report.mode();
         this.timer = timer;
-        this.thread = task -> request.on(thread, () -> orFinish(task));
+        this.thread = task -> request.on(thread, () -> takeStep(task));
         this.finished = finished;
         incremental = asked.sessionEpoch() > 0;
         this.appetite = appetite;
+        boolean isInCrowd = mode == FetchMode.LIVE && api.watches().sessions() > FEW_SESSIONS;
+        turns = isInCrowd && incremental && !appetite.isCatchingUp()
+                ? api.watches().turnsOn(timer)
+                : null;
         this.ahead = ahead;
         this.passedOver = passedOver;
         askedBytes = Math.max(0, Math.min(asked.maxBytes(), request.memory().responseBytesPerSecond()));
@@ -100,7 +111,24 @@ final class Poll {
     }
 
     void start() {
-        orFinish(this::advance);
+        takeStep(this::advanceInTurn);
+    }
+
+    /** A reader that cut its wait short has topics to add. */
+    private void advanceInTurn() {
+        if (turns == null || outOfTime || !session.mayHaveDue() || turns.isFree()) {
+            advance();
+        } else {
+            turns.await(() -> request.guarded(() -> takeStep(this::advance)));
+        }
+    }
+
+    private void takeStep(Runnable step) {
+        long began = System.nanoTime();
+        orFinish(step);
+        if (turns != null) {
+            turns.workedSince(began);
+        }
     }
 
     /** Ends the wait: time is up, or another request is waiting behind this one. */
@@ -194,7 +222,7 @@ final class Poll {
 
     private void measure(List<PollResult> trials) {
         FetchedBytes scratch = new FetchedBytes(ByteBufAllocator.DEFAULT);
-        var unused = new RecordReader(api.logs(), SystemClock.INSTANCE, thread, scratch, maxBytes)
+        var unused = new RecordReader(api.logs(), SystemClock.INSTANCE, thread, scratch, reservedBytes)
                 .read(trials)
                 .whenComplete(Bugs.guarded((read, failure) -> thread.execute(() -> {
                     scratch.close();
@@ -209,11 +237,15 @@ final class Poll {
     }
 
     private void reserveThen(Runnable reading) {
-        reservedBytes = maxBytes;
+        // A fetch that names thousands of partitions would otherwise spend most of its turns on their names.
+        reservedBytes = api.responses().isMostlyFree()
+                ? maxBytes
+                : (int) Math.min(
+                        maxBytes, Math.max(8L * request.size(), appetite.bytesWhenShort(request.arrivedAtNanos())));
         long expectedBytes =
                 findings.values().stream().mapToLong(PollResult::backlogBytes).sum();
         pool = request.memory().forRecords(api.responses(), expectedBytes);
-        if (pool.take(maxBytes, () -> thread.execute(reading))) {
+        if (pool.take(reservedBytes, () -> thread.execute(reading))) {
             reading.run();
         }
     }
@@ -222,7 +254,7 @@ final class Poll {
         if (timeout == null) {
             timeout = timer.schedule(Bugs.guarded(this::hurry), nanos, TimeUnit.NANOSECONDS);
         }
-        session.sleep(() -> thread.execute(this::advance));
+        session.sleep(() -> thread.execute(this::advanceInTurn));
     }
 
     private void look(List<SessionCursor> cursors) {
@@ -295,32 +327,67 @@ final class Poll {
 
     private void readReserved(List<PollResult> backlogs, long startNanos) {
         int adoptedBytes = PollResult.bytesOf(backlogs);
-        if (adoptedBytes == 0 && hopedBytes > maxBytes && pool.isMostlyFree() && pool.tryTake(hopedBytes - maxBytes)) {
+        if (adoptedBytes == 0
+                && hopedBytes > maxBytes
+                && pool.isMostlyFree()
+                && pool.tryTake(hopedBytes - reservedBytes)) {
             reservedBytes = hopedBytes;
         }
         int limitBytes = Math.min(askedBytes, adoptedBytes + reservedBytes);
-        var unused = new RecordReader(api.logs(), SystemClock.INSTANCE, thread, fetched, limitBytes)
-                .read(backlogs)
-                .whenComplete(Bugs.guarded((read, failure) -> guarded(() -> {
-                    if (failure != null) {
-                        throw new CompletionException(failure);
-                    }
-                    long now = System.nanoTime();
-                    RequestMetrics.READS.recordShared(now - startNanos);
-                    appetite.answered(Appetite.isQuick(now - startNanos) ? PollResult.bytesOf(backlogs) : 0, now);
-                    send();
-                    release();
-                    if (session.id() == 0) {
-                        passedOver.note(backlogs);
-                    }
-                    // The rest of the next response is for topics that have news by then.
-                    ahead.answered(
-                            backlogs,
-                            request.arrivedAtNanos(),
-                            Math.min(hopedBytes, askedBytes - askedBytes / 8),
-                            pool);
-                    finish();
-                })));
+        CompletableFuture<Void> reading = takeRecent(backlogs, (limitBytes - adoptedBytes) / 2, startNanos)
+                ? ALL_RECENT
+                : new RecordReader(api.logs(), SystemClock.INSTANCE, thread, fetched, limitBytes).read(backlogs);
+        var unused = reading.whenComplete(Bugs.guarded((read, failure) -> guarded(() -> {
+            if (failure != null) {
+                throw new CompletionException(failure);
+            }
+            long now = System.nanoTime();
+            if (!reading.equals(ALL_RECENT)) {
+                topUp(backlogs, limitBytes, now);
+            }
+            RequestMetrics.READS.recordShared(now - startNanos);
+            appetite.answered(Appetite.isQuick(now - startNanos) ? PollResult.bytesOf(backlogs) : 0, now);
+            send();
+            release();
+            if (session.id() == 0) {
+                passedOver.note(backlogs);
+            }
+            // The rest of the next response is for topics that have news by then.
+            ahead.answered(backlogs, request.arrivedAtNanos(), Math.min(hopedBytes, askedBytes - askedBytes / 8), pool);
+            finish();
+        })));
+    }
+
+    /** Returns whether that leaves nothing to read. Topics that are further behind keep the rest of the room. */
+    private boolean takeRecent(List<PollResult> backlogs, int roomBytes, long nowNanos) {
+        // Without a session the request's order decides who is served, and a starved topic must begin the response.
+        boolean mayTake = session.id() != 0;
+        for (int i = 0; mayTake && i < backlogs.size(); i++) {
+            mayTake = !backlogs.get(i).cursor().isStarved();
+        }
+        boolean tookAll = mayTake;
+        int left = roomBytes;
+        for (int i = 0; mayTake && i < backlogs.size(); i++) {
+            PollResult topic = backlogs.get(i);
+            if (!topic.hasAdopted()) {
+                topic.takeRecent(api.watches().recent, fetched, left, nowNanos);
+                left -= topic.bytes();
+                tookAll &= topic.hasAdopted();
+            }
+        }
+        return tookAll;
+    }
+
+    /** A reader that has fallen a little behind the recent batches, as in a move, has read the log only up to them. */
+    private void topUp(List<PollResult> backlogs, int limitBytes, long nowNanos) {
+        int left = limitBytes - PollResult.bytesOf(backlogs);
+        for (PollResult topic : backlogs) {
+            if (topic.hasReachedRecent()) {
+                int before = topic.bytes();
+                topic.takeRecent(api.watches().recent, fetched, left, nowNanos);
+                left -= topic.bytes() - before;
+            }
+        }
     }
 
     private void send() {

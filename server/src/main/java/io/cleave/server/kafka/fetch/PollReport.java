@@ -38,14 +38,22 @@ record PollReport(
 
     /** @param whole whether every topic that it leaves out is known to be unchanged */
     void send(Collection<PollResult> findings, boolean incremental, boolean whole) {
+        if (!mode.isForGateway() && request.client().isToldOfGaps()) {
+            findings.forEach(PollResult::tellOfLoss);
+        }
+        if (session.movesByItself()
+                && request.version() == LiveAnswer.VERSION
+                && !holdsRefusals()
+                && LiveAnswer.canHold(findings)) {
+            sendLive(new ArrayList<>(findings));
+            return;
+        }
         boolean redirected = findings.stream().anyMatch(PollResult::isElsewhere)
                 && api.ringUpdates().attach(request, response);
         List<Delivery> deliveries = new ArrayList<>(findings.size());
-        boolean tellsOfLosses = !mode.isForGateway() && request.client().isToldOfGaps();
+
         for (PollResult finding : findings) {
-            if (tellsOfLosses) {
-                finding.tellOfLoss();
-            }
+
             boolean isLeftOut = incremental && !finding.cursor().isWorthSending(finding);
             finding.cursor().reported(finding);
             if (isLeftOut) {
@@ -70,6 +78,23 @@ record PollReport(
             response.unknownTaggedFields().add(new RawTaggedField(Tags.PARTIAL_FETCH, new byte[0]));
         }
         request.answer(FetchMessages.groupedByTopic(response));
+        if (!deliveries.isEmpty()) {
+            api.broker().delivered(deliveries);
+        }
+    }
+
+    private void sendLive(List<PollResult> findings) {
+        List<Delivery> deliveries = new ArrayList<>(findings.size());
+        for (PollResult finding : findings) {
+            SessionCursor cursor = finding.cursor();
+            cursor.reported(finding);
+            cursor.moveTo(finding.nextOffset(), cursor.maxBytes());
+            session.enqueue(cursor);
+            deliveries.add(finding.delivery());
+        }
+        LiveAnswer answer = new LiveAnswer(session.id(), findings);
+        api.destinations().attach(answer);
+        request.answer(answer);
         if (!deliveries.isEmpty()) {
             api.broker().delivered(deliveries);
         }

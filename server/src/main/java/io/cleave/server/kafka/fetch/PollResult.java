@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.BaseRecords;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ final class PollResult {
     private int batches;
     private long firstOffset;
     private long nextOffset;
+    private long recentFrom = Long.MAX_VALUE;
     private boolean adopted;
     private boolean tooLarge;
 
@@ -231,7 +233,7 @@ final class PollResult {
     }
 
     CompletableFuture<List<BatchPlace>> locate(LogReader logs, long count, int maxBatches) {
-        return Objects.requireNonNull(view).locate(logs, offset, count, maxBatches);
+        return Objects.requireNonNull(view).locate(logs, offset, Math.min(count, recentFrom - offset), maxBatches);
     }
 
     CompletableFuture<List<StoredBatch>> copy(LogReader logs, int bytes) {
@@ -271,6 +273,33 @@ final class PollResult {
         recordCount += count;
         batches++;
         nextOffset = first + count;
+    }
+
+    /**
+     * Takes all that is left of its backlog, if that is among the recent batches and fits the room. It is then read no further. Otherwise
+     * it notes where those begin, since the log needn't be read beyond that.
+     */
+    void takeRecent(RecentBatches recent, FetchedBytes memory, int roomBytes, long nowNanos) {
+        if (view == null
+                || offset < view.deletedBefore()
+                || (view instanceof KeptView kept && offset < kept.tailStart())) {
+            return;
+        }
+        int room = Math.min(roomBytes, maxBytes - bytes());
+        List<RecentBatches.Batch> found =
+                recent.lastOf(cursor.hash(), view.life(), nextOffset(), end(), room, nowNanos);
+        if (found.isEmpty() || found.get(0).offset != nextOffset()) {
+            recentFrom = found.isEmpty() ? Long.MAX_VALUE : found.get(0).offset;
+            return;
+        }
+        adopted = !hasRecords();
+        for (int i = 0; i < found.size(); i++) {
+            keep(found.get(i).offset, found.get(i).records, ByteBuffer.wrap(found.get(i).bytes), memory, 0);
+        }
+    }
+
+    boolean hasReachedRecent() {
+        return error == Errors.NONE && hasRecords() && nextOffset == recentFrom;
     }
 
     boolean beginsLike(@Nullable PollResult other) {
@@ -378,15 +407,27 @@ final class PollResult {
                             ? Errors.UNKNOWN_TOPIC_ID
                             : error);
         }
-        long end = endProved ? view.end() : UNKNOWN;
+
         boolean tooNewAnError = error == Errors.KAFKA_STORAGE_ERROR && version < 6;
         return new PartitionData()
                 .setPartitionIndex(cursor.partition().index())
                 .setErrorCode((tooNewAnError ? Errors.NOT_LEADER_OR_FOLLOWER : error).code())
-                .setHighWatermark(end)
-                .setLastStableOffset(endProved ? view.stable() : UNKNOWN)
+                .setHighWatermark(highWatermark())
+                .setLastStableOffset(lastStableOffset())
                 .setAbortedTransactions(aborted)
                 .setLogStartOffset(start)
-                .setRecords(records == null ? MemoryRecords.EMPTY : records);
+                .setRecords(records());
+    }
+
+    long highWatermark() {
+        return endProved && view != null ? view.end() : UNKNOWN;
+    }
+
+    long lastStableOffset() {
+        return endProved && view != null ? view.stable() : UNKNOWN;
+    }
+
+    BaseRecords records() {
+        return records == null ? MemoryRecords.EMPTY : records;
     }
 }

@@ -30,6 +30,7 @@ final class Session {
     private Map<PartitionRef, SessionCursor> cursors = new HashMap<>();
     private Queue<SessionCursor> due = new ArrayDeque<>();
     private int nextEpoch = 1;
+    private boolean movesByItself;
 
     /** Since the collections were made. They never shrink, and no limit counts their empty room. */
     private int mostTopics;
@@ -54,6 +55,15 @@ final class Session {
     /** Whether its reader takes records without being told where their topic ends, and so without a look. */
     boolean isLive() {
         return live;
+    }
+
+    /** Its reader understands {@link io.cleave.common.Tags#NEXT_OFFSET}. One that misses a response begins a new session. */
+    void moveByItself() {
+        movesByItself = true;
+    }
+
+    boolean movesByItself() {
+        return movesByItself;
     }
 
     boolean readsCommitted() {
@@ -134,6 +144,11 @@ final class Session {
             }
         }
         return taken;
+    }
+
+    /** It may say so wrongly. */
+    boolean mayHaveDue() {
+        return !signalled.isEmpty() || !due.isEmpty();
     }
 
     /** Whether {@link #takeDue} left any behind. */

@@ -1,10 +1,11 @@
 package io.cleave.server.kafka.fetch;
 
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.ring.TopicId;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.TopicView;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -18,10 +19,18 @@ final class SessionCursor {
     /** The same, if its last read failed. */
     private static final long RETRY_NANOS = Duration.ofSeconds(30).toNanos();
 
+    /** Each further object of a cursor's would cost the node's thread a cache miss for every delivery. */
+    private static final AtomicReferenceFieldUpdater<SessionCursor, @Nullable TopicStateResult> SHOWN =
+            AtomicReferenceFieldUpdater.newUpdater(SessionCursor.class, TopicStateResult.class, "shown");
+
     private final Session session;
     private final PartitionRef partition;
 
-    private final AtomicReference<@Nullable TopicStateResult> shown = new AtomicReference<>();
+    private volatile @Nullable TopicStateResult shown;
+
+    /** The topic that it was last found to follow. Only for the node's thread. */
+    private long followedLife = TopicId.ANY_LIFE;
+
     private volatile boolean changed = true;
     private volatile boolean signalled;
     private volatile boolean dismissed;
@@ -85,23 +94,36 @@ final class SessionCursor {
         tellSession();
     }
 
-    /** From the node's thread, for a live session: the topic as it now durably stands. */
-    void show(TopicStateResult result) {
-        shown.set(result);
-        tellSession();
+    /** From the node's thread, for a topic with its hash. A life is one topic's, so the names are compared only once. */
+    boolean follows(PartitionRef found) {
+        if (followedLife == TopicId.ANY_LIFE || followedLife != found.life()) {
+            if (!partition.matches(found.topic(), found.index(), found.life())) {
+                return false;
+            }
+            followedLife = found.life();
+        }
+        return true;
+    }
+
+    /** From the node's thread, for a live session: the topic as it now durably stands. Returns whether its session must be woken. */
+    boolean show(TopicStateResult result) {
+        shown = result;
+        return tellSession();
     }
 
     /** A busy topic is queued once, however many appends it has between two polls. */
-    private void tellSession() {
-        if (!signalled) {
-            signalled = true;
-            session.signal(this);
+    private boolean tellSession() {
+        if (signalled) {
+            return false;
         }
+        signalled = true;
+        session.signal(this);
+        return true;
     }
 
     /** From any thread: it is no longer told of changes, so what it was last shown may be untrue. */
     void dismiss() {
-        shown.set(null);
+        shown = null;
         dismissed = true;
         signal();
         session.wake();
@@ -144,7 +166,7 @@ final class SessionCursor {
      */
     boolean dequeue() {
         queued = false;
-        TopicStateResult news = shown.getAndSet(null);
+        TopicStateResult news = shown == null ? null : SHOWN.getAndSet(this, null);
         TopicView view = news == null ? unread : news.view();
         boolean looked = reportedMissing || reportedEnd != UNREPORTED;
         boolean hasRecords = looked && view != null && offset >= 0 && offset < endOf(view);

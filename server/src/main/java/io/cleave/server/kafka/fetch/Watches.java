@@ -3,7 +3,10 @@ package io.cleave.server.kafka.fetch;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicStateResult;
+import io.netty.util.concurrent.EventExecutor;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -18,10 +21,16 @@ public final class Watches implements Broker.Watcher {
     /** For each so many sessions the beats come more often, so that no delivery waits behind a crowd of empty answers. */
     private static final int SESSIONS_PER_BEAT = 64;
 
+    /** For the {@link RecentBatches}: some seconds of as many appends as one thread can deliver to a few hundred readers. */
+    private static final long RECENT_BYTES =
+            Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 64);
+
+    final RecentBatches recent = new RecentBatches(RECENT_BYTES);
     private final CursorsByHash looking = new CursorsByHash();
     private final CursorsByHash live = new CursorsByHash();
 
     private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
+    private final Map<EventExecutor, LiveTurns> turns = new ConcurrentHashMap<>();
     private final AtomicInteger cursors = new AtomicInteger();
 
     @Override
@@ -33,14 +42,22 @@ public final class Watches implements Broker.Watcher {
         return live.hasAny(hash);
     }
 
+    /** A stock consumer that is alone with its topic mostly takes large responses, and would only have them copied once more. */
+    @Override
+    public void appended(Topic topic, long offset, Append stored) {
+        long hash = topic.hash();
+        if (cursors.get() > 0 && (live.hasAny(hash) || looking.hasSeveral(hash))) {
+            recent.add(hash, topic.ref().life(), offset, stored.records(), stored.batch(), System.nanoTime());
+        }
+    }
+
     /** Wakes nobody until all is shown, so that one response carries the whole entry. */
     @Override
     public void durable(Map<PartitionRef, TopicStateResult> topics) {
         Set<Session> concerned = new HashSet<>();
         topics.forEach((found, result) -> {
             live.tell(found.hash(), cursor -> {
-                if (cursor.partition().matches(found.topic(), found.index(), found.life())) {
-                    cursor.show(result);
+                if (cursor.follows(found) && cursor.show(result)) {
                     concerned.add(cursor.session());
                 }
             });
@@ -50,6 +67,7 @@ public final class Watches implements Broker.Watcher {
 
     @Override
     public void left(HashRange range) {
+        recent.clear();
         for (Session session : sessions) {
             session.left(range);
         }
@@ -68,6 +86,14 @@ public final class Watches implements Broker.Watcher {
     long alignedWait(long fromNanos, long waitNanos) {
         long beat = BEAT_NANOS / (1 + sessions.size() / SESSIONS_PER_BEAT);
         return waitNanos < 4 * beat ? waitNanos : waitNanos - Math.floorMod(fromNanos + waitNanos, beat);
+    }
+
+    LiveTurns turnsOn(EventExecutor thread) {
+        return turns.computeIfAbsent(thread, first -> new LiveTurns(thread, System::nanoTime));
+    }
+
+    int sessions() {
+        return sessions.size();
     }
 
     int cursors() {

@@ -16,6 +16,9 @@ final class SharingWriter extends ByteBufferAccessor {
     /** Fewer bytes in a whole response are quicker to copy. */
     private static final int LEAST_SHARED_BYTES = 64 << 10;
 
+    /** So are those of many partitions that have little each. */
+    private static final int LEAST_BYTES_PER_PIECE = 2 << 10;
+
     private record Shared(int at, OffHeapRecords records) {}
 
     private final ByteBuf own;
@@ -32,18 +35,22 @@ final class SharingWriter extends ByteBufferAccessor {
     static int sharedBytesOf(ApiMessage response) {
         int bytes = 0;
         int unusedBytes = 0;
+        int pieces = 0;
         if (response instanceof FetchResponseData fetched) {
             for (FetchableTopicResponse topic : fetched.responses()) {
                 for (PartitionData partition : topic.partitions()) {
                     if (partition.records() instanceof OffHeapRecords records) {
                         bytes += records.sizeInBytes();
                         unusedBytes += records.unusedBytes();
+                        pieces++;
                     }
                 }
             }
         }
         // A response is charged only for what it sends, so it mustn't keep much more in memory.
-        return bytes < LEAST_SHARED_BYTES || unusedBytes > bytes / 4 ? 0 : bytes;
+        return bytes < Math.max(LEAST_SHARED_BYTES, (long) pieces * LEAST_BYTES_PER_PIECE) || unusedBytes > bytes / 4
+                ? 0
+                : bytes;
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.cleave.server.kafka.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.security.Throttle;
 import io.cleave.server.security.Throttles;
 import java.time.Duration;
@@ -68,6 +69,13 @@ class FetchSizeTest {
         node.principal.setThrottles(new Throttles(bytes -> 0, reads, bytes -> 0));
 
         assertThat(bytesOf(fetch(1))).isBetween(LARGE_BYTES, 100_000);
+    }
+
+    @Test
+    void whileMemoryIsShortAReaderBeginsWithLittle() {
+        node.budgets.responses().charge(Limits.SMALL.responseBytes() / 2);
+
+        assertThat(bytesOf(fetch(1))).isBetween(LARGE_BYTES, 64 << 10);
     }
 
     private static FetchRequestData fetch(int minBytes) {

@@ -112,6 +112,9 @@ final class LoneNode implements ConnectionHandler, Clock {
     /** How often fetches have asked the node about topics. */
     int looks;
 
+    /** How often fetches have turned to the log. */
+    int logReads;
+
     /** Whether fetches are told that a write has only just become durable. */
     boolean isAlwaysWriting;
 
@@ -162,7 +165,10 @@ final class LoneNode implements ConnectionHandler, Clock {
                 new FetchApi(
                         asItsThreadShowsIt(),
                         new TopicAuthorizer(directory),
-                        logs,
+                        Reflection.newProxy(LogReader.class, (proxy, method, arguments) -> {
+                            logReads++;
+                            return method.invoke(logs, arguments);
+                        }),
                         new LowWatermarks(logs),
                         watches,
                         ringUpdates,
