@@ -256,7 +256,8 @@ public final class RelayAdvisor {
             }
         }
         // Writers have no connection to a node that owns nothing.
-        Set<Incarnation> owners = table.partitions().stream().map(Partition::owner).collect(Collectors.toSet());
+        Set<Incarnation> owners =
+                table.partitions().stream().map(Partition::owner).collect(Collectors.toSet());
         List<Member> quick = ranked.values().stream()
                 .filter(member -> !times.isSlow(member))
                 .sorted(Comparator.comparing(member -> !owners.contains(member.incarnation())))

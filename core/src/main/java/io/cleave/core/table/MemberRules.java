@@ -55,8 +55,9 @@ public record MemberRules(List<Family> entries, long clusterMs) {
     /** Whether some topic may have to count its records' ages, or to outlive logs that are reclaimed at that age. */
     public boolean needUpkeep(long reclaimAgeMs) {
         // A node asks in every turn.
-        return !entries.isEmpty() && (longestMs() > reclaimAgeMs
-                || entries.stream().anyMatch(entry -> entry.members().hasRetention()));
+        return !entries.isEmpty()
+                && (longestMs() > reclaimAgeMs
+                        || entries.stream().anyMatch(entry -> entry.members().hasRetention()));
     }
 
     /** Whether these could delete a record that the others would keep. */

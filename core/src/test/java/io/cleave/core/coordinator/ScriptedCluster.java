@@ -60,8 +60,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.function.ToDoubleFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -174,11 +174,11 @@ final class ScriptedCluster implements Clock {
 
     ScriptedCluster(List<Actor> founders, int partitions, int formatLevel, UnaryOperator<CoordinatorSettings> change) {
         settings = change.apply(new CoordinatorSettings(
-                        SETTINGS.nodeTimeout(),
-                        SETTINGS.grace(),
-                        SETTINGS.splitDeadline(),
-                        founders.size(),
-                        SETTINGS.hotAbove()));
+                SETTINGS.nodeTimeout(),
+                SETTINGS.grace(),
+                SETTINGS.splitDeadline(),
+                founders.size(),
+                SETTINGS.hotAbove()));
         commit(new Change.Seed("test", partitions), 1);
         if (formatLevel > FormatLevel.FIRST) {
             commit(new Change.RaiseFormatLevel(formatLevel), 1);

@@ -17,7 +17,9 @@ class SpareNodesTest {
     private static final int PARTITIONS = 48;
 
     private final ScriptedCluster cluster = new ScriptedCluster(
-            IntStream.range(0, 16).mapToObj(id -> new Actor(id, 0, "m" + id % 4)).toList(),
+            IntStream.range(0, 16)
+                    .mapToObj(id -> new Actor(id, 0, "m" + id % 4))
+                    .toList(),
             PARTITIONS,
             FormatLevel.newest(),
             settings -> settings.withOwnersPerMachine(1));
@@ -29,7 +31,8 @@ class SpareNodesTest {
         cluster.run(10 * MINUTE);
 
         assertThat(owners()).containsExactly(0, 1, 2, 3);
-        assertThat(owners()).allSatisfy(node -> assertThat(cluster.ownedBy(node)).hasSize(PARTITIONS / 4));
+        assertThat(owners())
+                .allSatisfy(node -> assertThat(cluster.ownedBy(node)).hasSize(PARTITIONS / 4));
         assertThat(cluster.commits.subList(commits, cluster.commits.size()))
                 .noneMatch(commit -> commit.toString().contains("PutSplit"));
     }
@@ -68,7 +71,10 @@ class SpareNodesTest {
         cluster.run(MINUTE);
 
         assertThat(owners()).doesNotContain(1).hasSizeGreaterThan(3);
-        assertThat(owners().stream().mapToInt(node -> cluster.ownedBy(node).size()).sum()).isEqualTo(PARTITIONS);
+        assertThat(owners().stream()
+                        .mapToInt(node -> cluster.ownedBy(node).size())
+                        .sum())
+                .isEqualTo(PARTITIONS);
     }
 
     @Test

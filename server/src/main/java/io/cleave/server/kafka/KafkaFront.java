@@ -16,6 +16,8 @@ import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Table;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.transaction.TransactionBroker;
 import io.cleave.server.config.Setting;
@@ -299,6 +301,11 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     @Override
     public boolean changed(long hash) {
         return watches.changed(hash);
+    }
+
+    @Override
+    public void appended(Topic topic, long offset, Append stored) {
+        watches.appended(topic, offset, stored);
     }
 
     @Override

@@ -25,8 +25,8 @@ public final class Spares {
             return;
         }
         List<Member> staying = index.table().members().stream()
-                .filter(member -> failureDetector.writableForMs(member.incarnation()) >= 0
-                        && !failureDetector.isRetiring(member))
+                .filter(member ->
+                        failureDetector.writableForMs(member.incarnation()) >= 0 && !failureDetector.isRetiring(member))
                 .toList();
         Map<String, Integer> owners = new HashMap<>();
         for (Member member : staying) {

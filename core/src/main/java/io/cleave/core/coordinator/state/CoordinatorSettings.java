@@ -52,17 +52,41 @@ public record CoordinatorSettings(
 
     public CoordinatorSettings followingFrom(int topics) {
         return new CoordinatorSettings(
-                nodeTimeout, grace, splitDeadline, foundingNodes, hotAbove, followAbove, topics, relieveAbove, ownersPerMachine);
+                nodeTimeout,
+                grace,
+                splitDeadline,
+                foundingNodes,
+                hotAbove,
+                followAbove,
+                topics,
+                relieveAbove,
+                ownersPerMachine);
     }
 
     public CoordinatorSettings relievingAbove(int load) {
         return new CoordinatorSettings(
-                nodeTimeout, grace, splitDeadline, foundingNodes, hotAbove, followAbove, followTopics, load, ownersPerMachine);
+                nodeTimeout,
+                grace,
+                splitDeadline,
+                foundingNodes,
+                hotAbove,
+                followAbove,
+                followTopics,
+                load,
+                ownersPerMachine);
     }
 
     public CoordinatorSettings withOwnersPerMachine(int owners) {
         return new CoordinatorSettings(
-                nodeTimeout, grace, splitDeadline, foundingNodes, hotAbove, followAbove, followTopics, relieveAbove, owners);
+                nodeTimeout,
+                grace,
+                splitDeadline,
+                foundingNodes,
+                hotAbove,
+                followAbove,
+                followTopics,
+                relieveAbove,
+                owners);
     }
 
     /** Whether slow and full owners lose load in this table. */

@@ -25,7 +25,6 @@ public final class Appetite {
     }
 
     public int bytesFor(long askedAtNanos) {
-
         return (int) Math.max(usualBytes, Math.min((long) LARGEST_FACTOR * usualBytes, takenQuickly(askedAtNanos)));
     }
 
@@ -39,11 +38,6 @@ public final class Appetite {
 
     private long takenQuickly(long askedAtNanos) {
         return lastBytes * QUICK_NANOS / Math.max(QUICK_NANOS / 2, askedAtNanos - answeredAtNanos);
-    }
-
-    /** Whether its last response was so large that waiting wouldn't make the next one cheaper. */
-    boolean isCatchingUp() {
-        return lastBytes >= usualBytes / 2;
     }
 
     public void answered(long bytes, long nowNanos) {

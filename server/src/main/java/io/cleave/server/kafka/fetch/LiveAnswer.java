@@ -47,10 +47,12 @@ final class LiveAnswer extends FetchResponseData {
     static boolean canHold(Iterable<PollResult> findings) {
         long spareBytes = 0;
         for (PollResult finding : findings) {
-            if (finding.error() != Errors.NONE || !finding.hasRecords() || finding.hasTransactionalBatches()) {
+            if (finding.error() != Errors.NONE
+                    || finding.hasTransactionalBatches()
+                    || (!finding.hasRecords() && finding.cursor().isWorthSending(finding))) {
                 return false;
             }
-            spareBytes += MOST_BYTES_PER_TOPIC - finding.bytes();
+            spareBytes += finding.hasRecords() ? MOST_BYTES_PER_TOPIC - finding.bytes() : 0;
         }
         return spareBytes >= 0;
     }

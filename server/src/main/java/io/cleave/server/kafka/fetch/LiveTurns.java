@@ -6,17 +6,18 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.LongToDoubleFunction;
 
 /**
- * Gives one thread's live readers equal turns, and a third of its time. A reader comes back as soon as it is answered, so a crowd of them
+ * Gives one thread's live readers equal turns, and half of its time, or less if threads share cores. A reader comes back as soon as it is answered, so a crowd of them
  * would use up any amount of CPU on answers of one record each. Those that wait get more with each answer, which costs less for each
  * record, and leave the rest of the machine to writers. For that thread.
  */
 final class LiveTurns {
-    static final int TIME_PER_WORK = 3;
+    static final int TIME_PER_WORK = 2;
 
-    /** So much rest is saved up, which lets an occasional record reach some hundreds of readers at once. */
-    static final long SAVED_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+    /** The rest for so much work is saved up, which lets an occasional record reach some hundreds of readers at once. */
+    static final long SAVED_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     /** A step that took longer was probably kept from its core. That is a reason to rest, but not for several times as long. */
     private static final long LONGEST_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
@@ -26,14 +27,17 @@ final class LiveTurns {
 
     private final EventExecutor thread;
     private final LongSupplier nanos;
+    private final LongToDoubleFunction threadsPerCore;
     private final Queue<Runnable> waiting = new ArrayDeque<>();
     private long restedAtNanos;
     private boolean isServing;
 
-    LiveTurns(EventExecutor thread, LongSupplier nanos) {
+    /** @param threadsPerCore at a given moment, of the threads that serve such readers */
+    LiveTurns(EventExecutor thread, LongSupplier nanos, LongToDoubleFunction threadsPerCore) {
+        this.threadsPerCore = threadsPerCore;
         this.thread = thread;
         this.nanos = nanos;
-        restedAtNanos = nanos.getAsLong() - SAVED_NANOS;
+        restedAtNanos = Long.MIN_VALUE;
     }
 
     /** Whether a reader may be served now. If not, it must {@link #await} its turn. */
@@ -52,7 +56,8 @@ final class LiveTurns {
     /** Counts the time from then until now. */
     void workedSince(long beganNanos) {
         long took = Math.min(LONGEST_STEP_NANOS, nanos.getAsLong() - beganNanos);
-        restedAtNanos = Math.max(restedAtNanos, beganNanos - SAVED_NANOS) + TIME_PER_WORK * took;
+        double factor = TIME_PER_WORK * Math.max(1, threadsPerCore.applyAsDouble(beganNanos));
+        restedAtNanos = Math.max(restedAtNanos, beganNanos - (long) (factor * SAVED_NANOS)) + (long) (factor * took);
     }
 
     private void serveAfterRest() {

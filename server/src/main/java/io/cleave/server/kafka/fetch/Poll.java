@@ -15,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -36,7 +35,6 @@ final class Poll {
     private static final long RECENT_PROOF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private static final int FEW_SESSIONS = 16;
-    private static final CompletableFuture<Void> ALL_RECENT = CompletableFuture.completedFuture(null);
 
     private final FetchApi api;
     private final KafkaRequest request;
@@ -95,9 +93,7 @@ final class Poll {
         incremental = asked.sessionEpoch() > 0;
         this.appetite = appetite;
         boolean isInCrowd = mode == FetchMode.LIVE && api.watches().sessions() > FEW_SESSIONS;
-        turns = isInCrowd && incremental && !appetite.isCatchingUp()
-                ? api.watches().turnsOn(timer)
-                : null;
+        turns = isInCrowd && incremental ? api.watches().turnsOn(timer) : null;
         this.ahead = ahead;
         this.passedOver = passedOver;
         askedBytes = Math.max(0, Math.min(asked.maxBytes(), request.memory().responseBytesPerSecond()));
@@ -334,60 +330,58 @@ final class Poll {
             reservedBytes = hopedBytes;
         }
         int limitBytes = Math.min(askedBytes, adoptedBytes + reservedBytes);
-        CompletableFuture<Void> reading = takeRecent(backlogs, (limitBytes - adoptedBytes) / 2, startNanos)
-                ? ALL_RECENT
-                : new RecordReader(api.logs(), SystemClock.INSTANCE, thread, fetched, limitBytes).read(backlogs);
-        var unused = reading.whenComplete(Bugs.guarded((read, failure) -> guarded(() -> {
-            if (failure != null) {
-                throw new CompletionException(failure);
-            }
-            long now = System.nanoTime();
-            if (!reading.equals(ALL_RECENT)) {
-                topUp(backlogs, limitBytes, now);
-            }
-            RequestMetrics.READS.recordShared(now - startNanos);
-            appetite.answered(Appetite.isQuick(now - startNanos) ? PollResult.bytesOf(backlogs) : 0, now);
-            send();
-            release();
-            if (session.id() == 0) {
-                passedOver.note(backlogs);
-            }
-            // The rest of the next response is for topics that have news by then.
-            ahead.answered(backlogs, request.arrivedAtNanos(), Math.min(hopedBytes, askedBytes - askedBytes / 8), pool);
-            finish();
-        })));
+        if (isAllRecent(backlogs, limitBytes, startNanos)) {
+            answerWith(backlogs, limitBytes, startNanos);
+            return;
+        }
+        // A starved topic must begin the response, and those that are further behind keep half of the room.
+        if (backlogs.stream().noneMatch(topic -> topic.cursor().isStarved())) {
+            takeRecent(backlogs, (limitBytes - adoptedBytes) / 2);
+        }
+        var unused = new RecordReader(api.logs(), SystemClock.INSTANCE, thread, fetched, limitBytes)
+                .read(backlogs)
+                .whenComplete(Bugs.guarded((read, failure) -> guarded(() -> {
+                    if (failure != null) {
+                        throw new CompletionException(failure);
+                    }
+                    answerWith(backlogs, limitBytes, startNanos);
+                })));
     }
 
-    /** Returns whether that leaves nothing to read. Topics that are further behind keep the rest of the room. */
-    private boolean takeRecent(List<PollResult> backlogs, int roomBytes, long nowNanos) {
-        // Without a session the request's order decides who is served, and a starved topic must begin the response.
-        boolean mayTake = session.id() != 0;
-        for (int i = 0; mayTake && i < backlogs.size(); i++) {
-            mayTake = !backlogs.get(i).cursor().isStarved();
+    /** Without a session the request's order decides who is served, which only the log's reader knows how to do. */
+    private boolean isAllRecent(List<PollResult> backlogs, int limitBytes, long nowNanos) {
+        if (session.id() == 0) {
+            return false;
         }
-        boolean tookAll = mayTake;
-        int left = roomBytes;
-        for (int i = 0; mayTake && i < backlogs.size(); i++) {
-            PollResult topic = backlogs.get(i);
-            if (!topic.hasAdopted()) {
-                topic.takeRecent(api.watches().recent, fetched, left, nowNanos);
-                left -= topic.bytes();
-                tookAll &= topic.hasAdopted();
-            }
-        }
-        return tookAll;
-    }
-
-    /** A reader that has fallen a little behind the recent batches, as in a move, has read the log only up to them. */
-    private void topUp(List<PollResult> backlogs, int limitBytes, long nowNanos) {
-        int left = limitBytes - PollResult.bytesOf(backlogs);
+        boolean all = true;
         for (PollResult topic : backlogs) {
-            if (topic.hasReachedRecent()) {
-                int before = topic.bytes();
-                topic.takeRecent(api.watches().recent, fetched, left, nowNanos);
-                left -= topic.bytes() - before;
-            }
+            all &= !topic.hasAdopted();
+            topic.findRecent(api.watches().recent, limitBytes / 2, nowNanos);
+            all &= topic.hasAdopted();
         }
+        return all;
+    }
+
+    private void takeRecent(List<PollResult> backlogs, int roomBytes) {
+        int left = roomBytes;
+        for (PollResult topic : backlogs) {
+            left = topic.takeRecent(fetched, left);
+        }
+    }
+
+    private void answerWith(List<PollResult> backlogs, int limitBytes, long startNanos) {
+        takeRecent(backlogs, limitBytes - PollResult.bytesOf(backlogs));
+        long now = System.nanoTime();
+        RequestMetrics.READS.recordShared(now - startNanos);
+        appetite.answered(Appetite.isQuick(now - startNanos) ? PollResult.bytesOf(backlogs) : 0, now);
+        send();
+        release();
+        if (session.id() == 0) {
+            passedOver.note(backlogs);
+        }
+        // The rest of the next response is for topics that have news by then.
+        ahead.answered(backlogs, request.arrivedAtNanos(), Math.min(hopedBytes, askedBytes - askedBytes / 8), pool);
+        finish();
     }
 
     private void send() {

@@ -43,17 +43,16 @@ record PollReport(
         }
         if (session.movesByItself()
                 && request.version() == LiveAnswer.VERSION
+                && incremental
                 && !holdsRefusals()
                 && LiveAnswer.canHold(findings)) {
-            sendLive(new ArrayList<>(findings));
+            sendLive(findings);
             return;
         }
         boolean redirected = findings.stream().anyMatch(PollResult::isElsewhere)
                 && api.ringUpdates().attach(request, response);
         List<Delivery> deliveries = new ArrayList<>(findings.size());
-
         for (PollResult finding : findings) {
-
             boolean isLeftOut = incremental && !finding.cursor().isWorthSending(finding);
             finding.cursor().reported(finding);
             if (isLeftOut) {
@@ -83,16 +82,24 @@ record PollReport(
         }
     }
 
-    private void sendLive(List<PollResult> findings) {
+    private void sendLive(Collection<PollResult> findings) {
+        List<PollResult> served = new ArrayList<>(findings.size());
         List<Delivery> deliveries = new ArrayList<>(findings.size());
         for (PollResult finding : findings) {
-            SessionCursor cursor = finding.cursor();
-            cursor.reported(finding);
-            cursor.moveTo(finding.nextOffset(), cursor.maxBytes());
-            session.enqueue(cursor);
-            deliveries.add(finding.delivery());
+            finding.cursor().reported(finding);
+            if (finding.hasRecords()) {
+                served.add(finding);
+                deliveries.add(finding.delivery());
+            } else {
+                session.enqueue(finding.cursor());
+            }
         }
-        LiveAnswer answer = new LiveAnswer(session.id(), findings);
+        for (PollResult finding : served) {
+            if (finding.cursor().movePast(finding)) {
+                session.enqueue(finding.cursor());
+            }
+        }
+        LiveAnswer answer = new LiveAnswer(session.id(), served);
         api.destinations().attach(answer);
         request.answer(answer);
         if (!deliveries.isEmpty()) {

@@ -45,6 +45,7 @@ final class PollResult {
     private int batches;
     private long firstOffset;
     private long nextOffset;
+    private RecentBatches.@Nullable Batch recent;
     private long recentFrom = Long.MAX_VALUE;
     private boolean adopted;
     private boolean tooLarge;
@@ -94,16 +95,22 @@ final class PollResult {
     }
 
     static int bytesOf(Collection<PollResult> topics) {
-        return topics.stream().mapToInt(PollResult::bytes).sum();
+        int bytes = 0;
+        for (PollResult topic : topics) {
+            bytes += topic.bytes();
+        }
+        return bytes;
     }
 
-    /** What their reader will probably ask for next, with those first that got nothing. */
+    /** What their reader will probably ask of the log next, with those first that got nothing. */
     static List<PollResult> restOf(List<PollResult> read) {
         List<PollResult> rests = new ArrayList<>();
         for (PollResult topic : read.stream()
                 .sorted(Comparator.comparing(PollResult::hasRecords))
                 .toList()) {
-            if (topic.view != null && topic.hasBacklog() && topic.nextOffset() < topic.end()) {
+            if (topic.view != null
+                    && topic.hasBacklog()
+                    && topic.nextOffset() < Math.min(topic.end(), topic.recentFrom)) {
                 PollResult rest = new PollResult(topic.cursor, topic.view, topic.nextOffset(), topic.maxBytes);
                 rest.bytesPerRecord = topic.bytesPerRecord();
                 rests.add(rest);
@@ -276,30 +283,41 @@ final class PollResult {
     }
 
     /**
-     * Takes all that is left of its backlog, if that is among the recent batches and fits the room. It is then read no further. Otherwise
-     * it notes where those begin, since the log needn't be read beyond that.
+     * Notes where the recent batches begin, since the log needn't be read beyond that. If its whole backlog is among them, it counts
+     * as read already.
+     *
+     * @param largestBytes a first batch over this is left to the log, whose reader knows when such a one may be sent
      */
-    void takeRecent(RecentBatches recent, FetchedBytes memory, int roomBytes, long nowNanos) {
-        if (view == null
+    void findRecent(RecentBatches batches, int largestBytes, long nowNanos) {
+        if (adopted
+                || view == null
                 || offset < view.deletedBefore()
                 || (view instanceof KeptView kept && offset < kept.tailStart())) {
             return;
         }
-        int room = Math.min(roomBytes, maxBytes - bytes());
-        List<RecentBatches.Batch> found =
-                recent.lastOf(cursor.hash(), view.life(), nextOffset(), end(), room, nowNanos);
-        if (found.isEmpty() || found.get(0).offset != nextOffset()) {
-            recentFrom = found.isEmpty() ? Long.MAX_VALUE : found.get(0).offset;
-            return;
-        }
-        adopted = !hasRecords();
-        for (int i = 0; i < found.size(); i++) {
-            keep(found.get(i).offset, found.get(i).records, ByteBuffer.wrap(found.get(i).bytes), memory, 0);
+        RecentBatches.Batch first = batches.firstFrom(cursor.hash(), view.life(), offset, nowNanos);
+        if (first != null && first.end() <= end() && first.bytes.length <= largestBytes) {
+            recent = first;
+            recentFrom = first.offset;
+            adopted = recentFrom == offset;
         }
     }
 
-    boolean hasReachedRecent() {
-        return error == Errors.NONE && hasRecords() && nextOffset == recentFrom;
+    /** Takes the recent batches that follow what it has, as far as they fit. Returns the room that is left. */
+    int takeRecent(FetchedBytes memory, int roomBytes) {
+        int left = roomBytes;
+        long end = end();
+        while (recent != null
+                && error == Errors.NONE
+                && recent.offset == nextOffset()
+                && recent.end() <= end
+                && recent.bytes.length <= left
+                && (!hasRecords() || bytes() + recent.bytes.length <= maxBytes)) {
+            keep(recent.offset, recent.records, ByteBuffer.wrap(recent.bytes), memory, 0);
+            left -= recent.bytes.length;
+            recent = recent.next();
+        }
+        return left;
     }
 
     boolean beginsLike(@Nullable PollResult other) {
@@ -407,7 +425,6 @@ final class PollResult {
                             ? Errors.UNKNOWN_TOPIC_ID
                             : error);
         }
-
         boolean tooNewAnError = error == Errors.KAFKA_STORAGE_ERROR && version < 6;
         return new PartitionData()
                 .setPartitionIndex(cursor.partition().index())

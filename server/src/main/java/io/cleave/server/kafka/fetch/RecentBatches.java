@@ -1,19 +1,17 @@
 package io.cleave.server.kafka.fetch;
 
+import io.cleave.core.ring.HashRange;
 import io.cleave.server.kafka.common.Batches;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest small batches of the topics that readers are waiting for, kept as they are stored. All readers that keep up take them from
+ * The newest small batches of the topics that several readers follow, kept as they are stored. All readers that keep up take them from
  * here, so none has to find them in the topic's index and cut them out of the log. The node's thread adds, and any thread reads.
  *
  * <p>A batch may be here before it is durable, so a reader takes only those below the end of a view that it has been shown.
@@ -22,13 +20,13 @@ final class RecentBatches {
     /** Finding a larger one costs little beside copying it. */
     static final int MAX_BATCH_BYTES = 16 << 10;
 
-    /** Far less than records take to expire. Only the log can tell that they have. */
-    static final long MAX_AGE_NANOS = Duration.ofSeconds(5).toNanos();
+    /** Only the log can tell that a record has expired, so it may be served for this much longer. */
+    static final long MAX_AGE_NANOS = Duration.ofSeconds(10).toNanos();
 
     /** For its object, and its place in the map. */
     private static final int OVERHEAD_BYTES = 160;
 
-    /** One batch, which leads to the one before it in its topic. */
+    /** One batch, linked to those just before and after it in its topic. */
     static final class Batch {
         final long offset;
         final int records;
@@ -37,9 +35,7 @@ final class RecentBatches {
         private final long life;
         private final long storedAtNanos;
         private volatile @Nullable Batch previous;
-
-        /** Only for the node's thread. */
-        private @Nullable Batch next;
+        private volatile @Nullable Batch next;
 
         private Batch(long hash, long life, long offset, int records, byte[] bytes, long storedAtNanos) {
             this.hash = hash;
@@ -50,8 +46,14 @@ final class RecentBatches {
             this.storedAtNanos = storedAtNanos;
         }
 
-        private long end() {
+        long end() {
             return offset + records;
+        }
+
+        /** The one that begins at its end, if that is here. */
+        @Nullable
+        Batch next() {
+            return next;
         }
     }
 
@@ -89,40 +91,33 @@ final class RecentBatches {
     }
 
     /** Some of them may never become durable, and another owner may give their offsets to other records. */
-    void clear() {
-        newest.clear();
-        oldestFirst.clear();
-        heldBytes = 0;
+    void forget(HashRange range) {
+        newest.keySet().removeIf(range::contains);
     }
 
-    /** The whole batches between the two offsets, in order and without a gap. The last ends at the second, and the earliest may be missing. */
-    List<Batch> lastOf(long hash, long life, long from, long to, int mostBytes, long nowNanos) {
-        Batch batch = newest.get(hash);
-        while (batch != null && batch.end() > to) {
-            batch = batch.previous;
+    /** Of the unbroken run of batches that ends with the topic's newest, the first that begins at the offset or later. */
+    @Nullable
+    Batch firstFrom(long hash, long life, long offset, long nowNanos) {
+        Batch first = null;
+        for (Batch batch = newest.get(hash);
+                batch != null
+                        && batch.life == life
+                        && batch.offset >= offset
+                        && nowNanos - batch.storedAtNanos <= MAX_AGE_NANOS;
+                batch = batch.offset == offset ? null : batch.previous) {
+            first = batch;
         }
-        if (batch == null || batch.life != life || batch.end() != to) {
-            return List.of();
-        }
-        List<Batch> found = new ArrayList<>(2);
-        long bytes = 0;
-        for (; batch != null && batch.offset >= from; batch = batch.previous) {
-            bytes += batch.bytes.length;
-            if (bytes > mostBytes || nowNanos - batch.storedAtNanos > MAX_AGE_NANOS) {
-                break;
-            }
-            found.add(batch);
-        }
-        Collections.reverse(found);
-        return found;
+        return first;
     }
 
     private void drop(Batch oldest) {
         heldBytes -= OVERHEAD_BYTES + oldest.bytes.length;
-        if (oldest.next == null) {
+        Batch next = oldest.next;
+        if (next == null) {
             newest.remove(oldest.hash, oldest);
         } else {
-            oldest.next.previous = null;
+            next.previous = null;
+            oldest.next = null;
         }
     }
 }

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
@@ -35,8 +34,8 @@ final class Session {
     /** Since the collections were made. They never shrink, and no limit counts their empty room. */
     private int mostTopics;
 
-    // These two are shared with the node's thread.
-    private final Queue<SessionCursor> signalled = new ConcurrentLinkedQueue<>();
+    // These two are shared with other threads.
+    private final AtomicReference<@Nullable SessionCursor> lastSignalled = new AtomicReference<>();
     private final AtomicReference<@Nullable Runnable> sleeper = new AtomicReference<>();
 
     Session(int id, boolean live, boolean readsCommitted, Watches watches, Executor thread) {
@@ -131,11 +130,8 @@ final class Session {
 
     /** The topics that have waited longest for their turn. */
     List<SessionCursor> takeDue(int limit) {
-        watches.finishDismissals();
-        for (SessionCursor cursor = signalled.poll(); cursor != null; cursor = signalled.poll()) {
-            cursor.signalTaken(watches);
-            enqueue(cursor);
-        }
+        watches.finishTelling();
+        takeSignals();
         List<SessionCursor> taken = new ArrayList<>();
         while (taken.size() < limit && !due.isEmpty()) {
             SessionCursor cursor = due.remove();
@@ -146,9 +142,27 @@ final class Session {
         return taken;
     }
 
+    /** In the order in which they came. */
+    private void takeSignals() {
+        SessionCursor first = null;
+        for (SessionCursor cursor = lastSignalled.getAndSet(null); cursor != null; ) {
+            SessionCursor earlier = cursor.nextSignalled;
+            cursor.nextSignalled = first;
+            first = cursor;
+            cursor = earlier;
+        }
+        while (first != null) {
+            SessionCursor cursor = first;
+            first = cursor.nextSignalled;
+            cursor.nextSignalled = null;
+            cursor.takeNews();
+            enqueue(cursor);
+        }
+    }
+
     /** It may say so wrongly. */
     boolean mayHaveDue() {
-        return !signalled.isEmpty() || !due.isEmpty();
+        return lastSignalled.get() != null || !due.isEmpty();
     }
 
     /** Whether {@link #takeDue} left any behind. */
@@ -170,7 +184,7 @@ final class Session {
     /** Calls {@code wake} once, on any thread, when something may be due. */
     void sleep(Runnable wake) {
         sleeper.set(wake);
-        if (!signalled.isEmpty()) {
+        if (lastSignalled.get() != null) {
             wake();
         }
     }
@@ -182,9 +196,19 @@ final class Session {
         }
     }
 
-    /** From the node's thread, which must then {@link #wake} it. */
-    void signal(SessionCursor cursor) {
-        signalled.add(cursor);
+    /**
+     * From any thread, for a cursor that was waiting.
+     *
+     * @param sleepers gets its poll if that is asleep, and the caller must then run it
+     */
+    void signal(SessionCursor cursor, List<Runnable> sleepers) {
+        do {
+            cursor.nextSignalled = lastSignalled.get();
+        } while (!lastSignalled.compareAndSet(cursor.nextSignalled, cursor));
+        Runnable wake = sleeper.get() == null ? null : sleeper.getAndSet(null);
+        if (wake != null) {
+            sleepers.add(wake);
+        }
     }
 
     /** From the node's thread, which has no time to go through the topics. */
@@ -192,7 +216,8 @@ final class Session {
         onItsThread(() -> {
             for (SessionCursor cursor : cursors.values()) {
                 if (range.contains(cursor.hash())) {
-                    cursor.signal();
+                    cursor.needLook();
+                    enqueue(cursor);
                 }
             }
             wake();

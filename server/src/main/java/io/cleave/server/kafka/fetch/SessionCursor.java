@@ -5,11 +5,10 @@ import io.cleave.core.ring.TopicId;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.TopicView;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** One session's place in one partition of a topic. All but {@link #signal}, {@link #show} and {@link #dismiss} belongs to the session's thread. */
+/** One session's place in one partition of a topic. All but its links belongs to the session's thread. */
 final class SessionCursor {
     private static final long UNREPORTED = -1;
 
@@ -19,21 +18,30 @@ final class SessionCursor {
     /** The same, if its last read failed. */
     private static final long RETRY_NANOS = Duration.ofSeconds(30).toNanos();
 
-    /** Each further object of a cursor's would cost the node's thread a cache miss for every delivery. */
-    private static final AtomicReferenceFieldUpdater<SessionCursor, @Nullable TopicStateResult> SHOWN =
-            AtomicReferenceFieldUpdater.newUpdater(SessionCursor.class, TopicStateResult.class, "shown");
-
     private final Session session;
     private final PartitionRef partition;
 
-    private volatile @Nullable TopicStateResult shown;
+    // These three belong to its TopicReaders, under that one's lock.
+    boolean isWaiting;
 
-    /** The topic that it was last found to follow. Only for the node's thread. */
+    @Nullable
+    SessionCursor previousWaiting;
+
+    @Nullable
+    SessionCursor nextWaiting;
+
+    /** In its session's stack of those that have been told. */
+    @Nullable
+    SessionCursor nextSignalled;
+
+    private @Nullable TopicReaders readers;
+    private @Nullable TopicStateResult shown;
+    private int changesSeen;
+    private int lastShown;
+    private boolean changed = true;
+
+    /** The topic that it was last found to follow. */
     private long followedLife = TopicId.ANY_LIFE;
-
-    private volatile boolean changed = true;
-    private volatile boolean signalled;
-    private volatile boolean dismissed;
 
     private long offset;
     private int maxBytes;
@@ -88,14 +96,39 @@ final class SessionCursor {
         return session.readsCommitted() ? view.stable() : view.end();
     }
 
-    /** From the node's thread: the topic needs a look. */
-    void signal() {
-        changed = true;
-        tellSession();
+    /** It begins with a look, so earlier news is nothing to it. */
+    void joined(TopicReaders others, TopicReaders.@Nullable Shown earlier) {
+        readers = others;
+        changesSeen = others.changes();
+        lastShown = earlier == null ? 0 : earlier.number();
     }
 
-    /** From the node's thread, for a topic with its hash. A life is one topic's, so the names are compared only once. */
-    boolean follows(PartitionRef found) {
+    void needLook() {
+        changed = true;
+    }
+
+    /** Once it has been told. It waits again before it takes the news, so that it misses no change. */
+    void takeNews() {
+        if (forgotten || readers == null) {
+            return;
+        }
+        readers.await(this);
+        TopicReaders.Shown newest = readers.takeShown();
+        if (newest != null && newest.number() != lastShown) {
+            lastShown = newest.number();
+            shown = follows(newest.topic()) ? newest.result() : shown;
+        }
+        int changes = readers.changes();
+        if (changes != changesSeen) {
+            changesSeen = changes;
+            changed = true;
+            // Something was passed over, so what it was shown may be untrue.
+            shown = null;
+        }
+    }
+
+    /** For a topic with its hash. A life is one topic's, so the names are compared only once. */
+    private boolean follows(PartitionRef found) {
         if (followedLife == TopicId.ANY_LIFE || followedLife != found.life()) {
             if (!partition.matches(found.topic(), found.index(), found.life())) {
                 return false;
@@ -105,38 +138,13 @@ final class SessionCursor {
         return true;
     }
 
-    /** From the node's thread, for a live session: the topic as it now durably stands. Returns whether its session must be woken. */
-    boolean show(TopicStateResult result) {
-        shown = result;
-        return tellSession();
-    }
-
-    /** A busy topic is queued once, however many appends it has between two polls. */
-    private boolean tellSession() {
-        if (signalled) {
-            return false;
+    /** For a session that moves by itself, once that has been {@link #reported}. Returns whether it may still be due. */
+    boolean movePast(PollResult finding) {
+        offset = finding.nextOffset();
+        if (offset == reportedEnd) {
+            unread = null;
         }
-        signalled = true;
-        session.signal(this);
-        return true;
-    }
-
-    /** From any thread: it is no longer told of changes, so what it was last shown may be untrue. */
-    void dismiss() {
-        shown = null;
-        dismissed = true;
-        signal();
-        session.wake();
-    }
-
-    /** A cursor that was dismissed is watched again before it looks at its topic, so that it misses no change. */
-    void signalTaken(Watches watches) {
-        signalled = false;
-        if (dismissed && !forgotten) {
-            dismissed = false;
-            watches.addAgain(this);
-            changed = true;
-        }
+        return changed || offset != reportedEnd;
     }
 
     void moveTo(long newOffset, int newMaxBytes) {
@@ -166,7 +174,8 @@ final class SessionCursor {
      */
     boolean dequeue() {
         queued = false;
-        TopicStateResult news = shown == null ? null : SHOWN.getAndSet(this, null);
+        TopicStateResult news = shown;
+        shown = null;
         TopicView view = news == null ? unread : news.view();
         boolean looked = reportedMissing || reportedEnd != UNREPORTED;
         boolean hasRecords = looked && view != null && offset >= 0 && offset < endOf(view);

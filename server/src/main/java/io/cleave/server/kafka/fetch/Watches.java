@@ -6,8 +6,10 @@ import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicStateResult;
+import io.cleave.server.util.AllowedCores;
 import io.netty.util.concurrent.EventExecutor;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,20 +35,25 @@ public final class Watches implements Broker.Watcher {
     private final Map<EventExecutor, LiveTurns> turns = new ConcurrentHashMap<>();
     private final AtomicInteger cursors = new AtomicInteger();
 
+    /** Only for the node's thread. */
+    private final List<Runnable> afterwards = new ArrayList<>();
+
     @Override
     public boolean changed(long hash) {
-        looking.tell(hash, cursor -> {
-            cursor.signal();
-            cursor.session().wake();
-        });
-        return live.hasAny(hash);
+        TopicReaders readers = looking.of(hash);
+        if (readers != null) {
+            readers.changed();
+            looking.tell(readers, afterwards);
+            runAfterwards();
+        }
+        return live.of(hash) != null;
     }
 
-    /** A stock consumer that is alone with its topic mostly takes large responses, and would only have them copied once more. */
+    /** A topic's only reader would just have them copied once more. */
     @Override
     public void appended(Topic topic, long offset, Append stored) {
         long hash = topic.hash();
-        if (cursors.get() > 0 && (live.hasAny(hash) || looking.hasSeveral(hash))) {
+        if (cursors.get() > 0 && (live.hasSeveral(hash) || looking.hasSeveral(hash))) {
             recent.add(hash, topic.ref().life(), offset, stored.records(), stored.batch(), System.nanoTime());
         }
     }
@@ -54,29 +61,38 @@ public final class Watches implements Broker.Watcher {
     /** Wakes nobody until all is shown, so that one response carries the whole entry. */
     @Override
     public void durable(Map<PartitionRef, TopicStateResult> topics) {
-        Set<Session> concerned = new HashSet<>();
-        topics.forEach((found, result) -> {
-            live.tell(found.hash(), cursor -> {
-                if (cursor.follows(found) && cursor.show(result)) {
-                    concerned.add(cursor.session());
-                }
-            });
+        topics.forEach((topic, result) -> {
+            TopicReaders readers = live.of(topic.hash());
+            if (readers != null) {
+                readers.show(topic, result);
+                live.tell(readers, afterwards);
+            }
         });
-        concerned.forEach(Session::wake);
+        runAfterwards();
+    }
+
+    private void runAfterwards() {
+        if (!afterwards.isEmpty()) {
+            Runnable[] tasks = afterwards.toArray(Runnable[]::new);
+            afterwards.clear();
+            for (Runnable task : tasks) {
+                task.run();
+            }
+        }
     }
 
     @Override
     public void left(HashRange range) {
-        recent.clear();
+        recent.forget(range);
         for (Session session : sessions) {
             session.left(range);
         }
     }
 
     /** A poll calls it before it asks what has changed. */
-    void finishDismissals() {
-        looking.finishDismissals();
-        live.finishDismissals();
+    void finishTelling() {
+        looking.finishTelling();
+        live.finishTelling();
     }
 
     /**
@@ -89,7 +105,10 @@ public final class Watches implements Broker.Watcher {
     }
 
     LiveTurns turnsOn(EventExecutor thread) {
-        return turns.computeIfAbsent(thread, first -> new LiveTurns(thread, System::nanoTime));
+        return turns.computeIfAbsent(thread, first -> {
+            AllowedCores cores = new AllowedCores();
+            return new LiveTurns(thread, System::nanoTime, now -> (double) turns.size() / cores.at(now));
+        });
     }
 
     int sessions() {
@@ -110,11 +129,6 @@ public final class Watches implements Broker.Watcher {
 
     void add(SessionCursor cursor) {
         cursors.incrementAndGet();
-        watchersLike(cursor).add(cursor);
-    }
-
-    /** For one that was dismissed. */
-    void addAgain(SessionCursor cursor) {
         watchersLike(cursor).add(cursor);
     }
 

@@ -22,7 +22,7 @@ class IdleReadersTest {
     private static final TopicStateResult EMPTY =
             new TopicStateResult(Outcome.OK, Topic.created("a").view());
 
-    private static final int TOO_MANY = CursorsByHash.MOST_TOLD_IN_A_PERIOD + 1;
+    private static final int TOO_MANY = 50_001;
 
     private final Watches watches = new Watches();
     private final Queue<Runnable> readersThread = new ArrayDeque<>();
@@ -44,7 +44,7 @@ class IdleReadersTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aPollThatOvertakesItsDismissalStillLooksAndHearsOfLaterChanges(boolean live) {
+    void aPollThatOvertakesTheTellingStillLooksAndHearsOfLaterChanges(boolean live) {
         List<Session> crowd = crowd(TOO_MANY, live, TOPIC);
         Session session = crowd.get(0);
         for (int round = 0; round < 3; round++) {
@@ -91,7 +91,7 @@ class IdleReadersTest {
 
     private void change() {
         if (watches.changed(TOPIC.hash())) {
-            watches.durable(Map.of(TOPIC, EMPTY));
+            watches.durable(Map.of(TOPIC, new TopicStateResult(Outcome.NO_SUCH_TOPIC, null)));
         }
     }
 

@@ -6,13 +6,16 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LiveTurnsTest {
     private static final long STEP_NANOS = 20_000;
 
     private final EmbeddedChannel clock = new EmbeddedChannel();
     private long now;
-    private final LiveTurns turns = new LiveTurns(clock.eventLoop(), () -> now);
+    private double threadsPerCore = 1;
+    private final LiveTurns turns = new LiveTurns(clock.eventLoop(), () -> now, at -> threadsPerCore);
 
     LiveTurnsTest() {
         clock.freezeTime();
@@ -26,8 +29,10 @@ class LiveTurnsTest {
         }
     }
 
-    @Test
-    void readersThatAlwaysHaveNewsGetEqualTurnsAndAThirdOfTheThread() {
+    @ParameterizedTest
+    @CsvSource({"0.25, 0.5", "1, 0.5", "4, 0.125"})
+    void readersThatAlwaysHaveNewsGetEqualTurnsAndHalfOfTheThreadOrOfTheCores(double crowding, double share) {
+        threadsPerCore = crowding;
         int[] served = new int[200];
         for (int reader = 0; reader < served.length; reader++) {
             comeBack(served, reader);
@@ -40,7 +45,7 @@ class LiveTurnsTest {
 
         var counts = Arrays.stream(served).summaryStatistics();
         assertThat(counts.getMax() - counts.getMin()).isLessThanOrEqualTo(1);
-        assertThat((double) counts.getSum() * STEP_NANOS / now).isBetween(0.32, 0.34);
+        assertThat((double) counts.getSum() * STEP_NANOS / now).isBetween(share - 0.01, share + 0.01);
         assertThat(turns.isFree()).isFalse();
     }
 

@@ -2,9 +2,12 @@ package io.cleave.server.kafka.fetch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.ring.HashRange;
 import io.cleave.server.kafka.common.Batches;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RecentBatchesTest {
@@ -16,24 +19,26 @@ class RecentBatchesTest {
     private long now;
 
     @Test
-    void aReaderGetsExactlyTheBatchesUpToTheEndThatItWasShown() {
-        add(10, 12, 14, 16);
+    void aReaderGetsTheWholeBatchesFromItsOffsetOn() {
+        add(10, 12, 14);
 
-        assertThat(between(12, 16)).containsExactly(12L, 14L);
-        assertThat(between(10, 18)).containsExactly(10L, 12L, 14L, 16L);
+        assertThat(from(12)).containsExactly(12L, 14L);
+        assertThat(from(8)).as("before the first").containsExactly(10L, 12L, 14L);
+        assertThat(from(11)).as("from within a batch").containsExactly(12L, 14L);
+        assertThat(from(16)).as("beyond the last").isEmpty();
+        assertThat(recent.firstFrom(HASH, LIFE + 1, 10, now)).isNull();
     }
 
     @Test
-    void itGetsOnlyWholeBatchesThatLeadUpToThatEnd() {
-        add(10, 12, 14);
+    void whatHasLeftIsNotContinuedWhenItReturns() {
+        add(0, 2);
+        recent.forget(new HashRange(HASH + 1, HASH + 9));
+        assertThat(from(0)).containsExactly(0L, 2L);
 
-        assertThat(between(8, 14)).as("before the first").containsExactly(10L, 12L);
-        assertThat(between(11, 14)).as("from within a batch").containsExactly(12L);
-        assertThat(between(10, 13)).as("to within a batch").isEmpty();
-        assertThat(between(10, 18)).as("beyond the last").isEmpty();
-        assertThat(recent.lastOf(HASH, LIFE, 10, 16, 3 * BYTES - 1, now)).hasSize(2);
-        assertThat(recent.lastOf(HASH, LIFE + 1, 10, 16, Integer.MAX_VALUE, now))
-                .isEmpty();
+        recent.forget(new HashRange(HASH, HASH));
+        assertThat(from(0)).isEmpty();
+        add(4);
+        assertThat(from(0)).containsExactly(4L);
     }
 
     @Test
@@ -50,9 +55,7 @@ class RecentBatchesTest {
                 now);
         add(8);
 
-        assertThat(between(0, 10)).containsExactly(8L);
-        assertThat(between(0, 6)).isEmpty();
-        assertThat(between(8, 10)).containsExactly(8L);
+        assertThat(from(0)).containsExactly(8L);
     }
 
     @Test
@@ -60,17 +63,16 @@ class RecentBatchesTest {
         recent.add(HASH, LIFE - 1, 0, 2, ByteBuffer.allocate(BYTES), now);
         add(2);
 
-        assertThat(between(0, 4)).containsExactly(2L);
+        assertThat(from(0)).containsExactly(2L);
     }
 
     @Test
     void theOldestGoWhenTheyTakeTooMuchOrAreTooOld() {
         add(0, 2, 4, 6, 8, 10, 12, 14, 16, 18);
-        assertThat(between(2, 6)).containsExactly(4L);
-        assertThat(between(4, 8)).containsExactly(4L, 6L);
+        assertThat(from(0)).containsExactly(4L, 6L, 8L, 10L, 12L, 14L, 16L, 18L);
 
         now += RecentBatches.MAX_AGE_NANOS + 1;
-        assertThat(between(18, 20)).isEmpty();
+        assertThat(from(18)).isEmpty();
     }
 
     private void add(long... offsets) {
@@ -79,8 +81,8 @@ class RecentBatchesTest {
         }
     }
 
-    private List<Long> between(long from, long to) {
-        return recent.lastOf(HASH, LIFE, from, to, Integer.MAX_VALUE, now).stream()
+    private List<Long> from(long offset) {
+        return Stream.iterate(recent.firstFrom(HASH, LIFE, offset, now), Objects::nonNull, RecentBatches.Batch::next)
                 .map(batch -> batch.offset)
                 .toList();
     }
