@@ -194,8 +194,11 @@ public final class FetchRouter implements Activity {
 
     private int reserveResponse() {
         giveExtraBack();
+        if (!responses.isMostlyFree()) {
+            return appetite.bytesWhenShort(clock.nanos());
+        }
         int hoped = appetite.bytesFor(clock.nanos()) - memory.maxResponseBytes();
-        if (hoped > 0 && memory.isMostlyFree() && responses.isMostlyFree() && responses.tryTake(hoped)) {
+        if (hoped > 0 && memory.isMostlyFree() && responses.tryTake(hoped)) {
             extraBytes = hoped;
         }
         return memory.maxResponseBytes() + extraBytes;
@@ -384,7 +387,8 @@ public final class FetchRouter implements Activity {
     private void answerInTurn(OpenFetch fetch) {
         fetch.isAnswering = true;
         giveExtraBack();
-        MemoryPool pool = fetch.request.memory().forRecords(responses, readyBytes());
+        MemoryPool usual = fetch.request.memory().forRecords(responses, readyBytes());
+        MemoryPool pool = appetite.isProvedQuick(fetch.startedAtNanos) ? usual.forQuickReader() : usual;
         if (pool.take(fetch.maxBytes, () -> thread.execute(() -> answer(fetch, pool)))) {
             answer(fetch, pool);
         } else if (!memory.hasRoomForResults()) {
@@ -403,11 +407,8 @@ public final class FetchRouter implements Activity {
             current = null;
             // A response seldom waits for more than one owner's share.
             long bytes = readyBytes();
-            appetite.answered(
-                    bytes < MIN_POLL_BYTES / 2
-                            ? 0
-                            : bytes * subscription.sessions().size(),
-                    clock.nanos());
+            boolean isLarge = bytes >= MIN_POLL_BYTES / 2;
+            appetite.answered(isLarge ? bytes * subscription.sessions().size() : bytes, isLarge, clock.nanos());
             fetch.request.guarded(() -> fetch.request.answer(fetch.respond(subscription)));
             subscription.holdResults();
             lastAnsweredNanos = clock.nanos();

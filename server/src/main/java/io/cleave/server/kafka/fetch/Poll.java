@@ -238,9 +238,14 @@ final class Poll {
                 ? maxBytes
                 : (int) Math.min(
                         maxBytes, Math.max(8L * request.size(), appetite.bytesWhenShort(request.arrivedAtNanos())));
-        long expectedBytes =
-                findings.values().stream().mapToLong(PollResult::backlogBytes).sum();
+        long expectedBytes = 0;
+        for (PollResult finding : findings.values()) {
+            expectedBytes += finding.backlogBytes();
+        }
         pool = request.memory().forRecords(api.responses(), expectedBytes);
+        if (appetite.isProvedQuick(request.arrivedAtNanos())) {
+            pool = pool.forQuickReader();
+        }
         if (pool.take(reservedBytes, () -> thread.execute(reading))) {
             reading.run();
         }
@@ -373,7 +378,7 @@ final class Poll {
         takeRecent(backlogs, limitBytes - PollResult.bytesOf(backlogs));
         long now = System.nanoTime();
         RequestMetrics.READS.recordShared(now - startNanos);
-        appetite.answered(Appetite.isQuick(now - startNanos) ? PollResult.bytesOf(backlogs) : 0, now);
+        appetite.answered(PollResult.bytesOf(backlogs), Appetite.isQuick(now - startNanos), now);
         send();
         release();
         if (session.id() == 0) {

@@ -61,6 +61,9 @@ public final class MemoryPool {
         long used;
         long left;
 
+        @Nullable
+        Whole forQuickReaders;
+
         Whole(long capacity) {
             this.capacity = capacity;
             left = capacity;
@@ -145,6 +148,24 @@ public final class MemoryPool {
     /** The same share, as one machine may use it. What is taken from that must be given back to it too. */
     public MemoryPool partFor(String machine) {
         return new MemoryPool(whole, holder.name, machine);
+    }
+
+    /**
+     * Where a reader that is known to take its responses quickly should wait. That is a small pool of their own while slow readers have
+     * filled this one. Their responses are charged here all the same, so it is closed when this is overdrawn by as much.
+     */
+    public MemoryPool forQuickReader() {
+        Whole aside;
+        synchronized (whole) {
+            long quarter = whole.capacity / 4;
+            boolean mayTakeFromOthers = holder.isToken && holder.used < whole.capacity - quarter;
+            if (hasRoom() || mayTakeFromOthers || whole.used >= whole.capacity + quarter) {
+                return this;
+            }
+            aside = whole.forQuickReaders == null ? new Whole(quarter) : whole.forQuickReaders;
+            whole.forQuickReaders = aside;
+        }
+        return new MemoryPool(aside, holder.name, ANYBODY);
     }
 
     /** Takes the bytes and returns true, or else takes them later and then calls {@code granted}, on any thread. */
