@@ -15,7 +15,7 @@ class WorkloadsIT {
     Path folder;
 
     @ParameterizedTest(name = "{0}")
-    @ValueSource(strings = {"hot-split", "stalled-coordinator", "slow-gossip", "stock-clients", "consumer-group"})
+    @ValueSource(strings = {"hot-split", "stalled-coordinator", "slow-gossip", "stock-clients", "consumer-group", "many-readers"})
     void keepsEveryPromise(String name) throws Exception {
         CiWorkloads.assertKeepsEveryPromise(name, folder);
     }

@@ -2,7 +2,19 @@ package io.cleave.lab.cost;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static org.awaitility.Awaitility.await;
+import com.google.common.io.Resources;
 import io.cleave.client.CleaveClient;
+import io.cleave.client.Tail;
+import io.cleave.lab.cluster.ServerProcess;
+import io.cleave.server.config.Setting;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import io.cleave.core.ring.Address;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
@@ -30,6 +42,9 @@ class AppendCostIT {
     private static final int TOPICS = 1000;
     private static final int ROUNDS = 10;
     private static final int IDLE_CONNECTIONS = 800;
+    private static final int READERS = 4;
+    private static final int SHARED_TOPICS = 100;
+    private static final Pattern SHARED_BYTES = Pattern.compile("(?m)^cleave_shared_read_bytes_total (\\S+)$");
     private static final byte[] VALUE = new byte[100];
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -83,6 +98,40 @@ class AppendCostIT {
         check("bytes", after.allocatedBytes() - before.allocatedBytes(), ROUNDS * TOPICS, 2000, 500_000);
     }
 
+    /** Readers that are over ten seconds late get their records from the log, so half is asked for. */
+    @Test
+    void liveReadersOfTheSameTopicsShareTheirBatches() throws Exception {
+        List<CleaveClient> readers = new ArrayList<>();
+        LongAdder delivered = new LongAdder();
+        try {
+            for (int reader = 0; reader < READERS; reader++) {
+                readers.add(CleaveClient.connect(cluster.bootstrapServers()));
+                Tail tail = readers.get(reader).tail(record -> delivered.increment());
+                IntStream.range(0, SHARED_TOPICS).forEach(topic -> tail.follow("shared-" + topic, 0));
+            }
+            for (int round = 1; round <= ROUNDS; round++) {
+                appendToEach("shared-", SHARED_TOPICS);
+                long expected = (long) round * SHARED_TOPICS * READERS;
+                await().atMost(Duration.ofMinutes(1)).until(() -> delivered.sum() == expected);
+            }
+        } finally {
+            readers.forEach(CleaveClient::close);
+        }
+
+        assertThat(sharedBytes()).isGreaterThan(delivered.sum() * VALUE.length / 2.0);
+    }
+
+    private static double sharedBytes() throws IOException {
+        double bytes = 0;
+        for (ServerProcess node : cluster.nodes()) {
+            URI metrics = URI.create("http://" + node.config().address(Setting.METRICS_PORT) + "/metrics");
+            Matcher sample = SHARED_BYTES.matcher(Resources.toString(metrics.toURL(), StandardCharsets.UTF_8));
+            assertThat(sample.find()).isTrue();
+            bytes += Double.parseDouble(sample.group(1));
+        }
+        return bytes;
+    }
+
     /** Each once had a timer of its own, which woke a quiet node more often than its appends did. */
     @Test
     void idleConnectionsWakeNobody() throws Exception {
@@ -129,10 +178,14 @@ class AppendCostIT {
 
     private static void appendToAllTopics() {
         for (int round = 0; round < ROUNDS; round++) {
-            IntStream.range(0, TOPICS)
-                    .mapToObj(topic -> client.append("topic-" + topic, VALUE))
-                    .toList()
-                    .forEach(CompletableFuture::join);
+            appendToEach("topic-", TOPICS);
         }
+    }
+
+    private static void appendToEach(String prefix, int topics) {
+        IntStream.range(0, topics)
+                .mapToObj(topic -> client.append(prefix + topic, VALUE))
+                .toList()
+                .forEach(CompletableFuture::join);
     }
 }

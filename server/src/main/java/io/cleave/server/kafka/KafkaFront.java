@@ -296,6 +296,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         port.collect(samples);
         RequestMetrics.FETCH_ERRORS.collect(samples);
         samples.add(Metric.READ_LATENCY_SECONDS, RequestMetrics.READS);
+        samples.add(Metric.SHARED_READ_BYTES_TOTAL, RequestMetrics.SHARED_BYTES.sum());
     }
 
     @Override

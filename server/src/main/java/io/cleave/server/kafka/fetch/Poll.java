@@ -372,6 +372,7 @@ final class Poll {
         for (PollResult topic : backlogs) {
             left = topic.takeRecent(fetched, left);
         }
+        RequestMetrics.SHARED_BYTES.add(roomBytes - left);
     }
 
     private void answerWith(List<PollResult> backlogs, int limitBytes, long startNanos) {

@@ -94,7 +94,7 @@ final class ConnectionThread implements Executor {
         if (!POSTERS.compareAndSet(this, 0, MOVING)) {
             return false;
         }
-        current.loop.execute(() -> {
+        Runnable leave = () -> {
             if (!channel.isOpen() || !mayLeave.getAsBoolean()) {
                 endMove(ended);
                 return;
@@ -110,7 +110,9 @@ final class ConnectionThread implements Executor {
                         }
                         endMove(ended);
                     }));
-        });
+        };
+        // An answer that was posted just now asks for a flush, which must come first too.
+        current.loop.execute(() -> current.loop.execute(leave));
         return true;
     }
 

@@ -14,6 +14,7 @@ public final class RequestMetrics {
     public static final LatencyTotal GATEWAY_APPENDS = new LatencyTotal();
 
     public static final LongAdder THROTTLED = new LongAdder();
+    public static final LongAdder SHARED_BYTES = new LongAdder();
     public static final ErrorCounts PRODUCE_ERRORS = new ErrorCounts("produce");
     public static final ErrorCounts FETCH_ERRORS = new ErrorCounts("fetch");
 
