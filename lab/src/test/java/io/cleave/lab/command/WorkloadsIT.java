@@ -15,7 +15,15 @@ class WorkloadsIT {
     Path folder;
 
     @ParameterizedTest(name = "{0}")
-    @ValueSource(strings = {"hot-split", "stalled-coordinator", "slow-gossip", "stock-clients", "consumer-group", "many-readers"})
+    @ValueSource(
+            strings = {
+                "hot-split",
+                "stalled-coordinator",
+                "slow-gossip",
+                "stock-clients",
+                "consumer-group",
+                "many-readers"
+            })
     void keepsEveryPromise(String name) throws Exception {
         CiWorkloads.assertKeepsEveryPromise(name, folder);
     }

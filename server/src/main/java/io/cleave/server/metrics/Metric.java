@@ -48,7 +48,9 @@ public enum Metric {
             Type.HISTOGRAM,
             "How long a fetch takes to get its records from memory or disk. It leaves out the wait for records to be written."),
     SHARED_READ_BYTES_TOTAL(
-            Source.NODE, Type.COUNTER, "What readers got from the newest batches that the node keeps for topics with several readers."),
+            Source.NODE,
+            Type.COUNTER,
+            "What readers got from the newest batches that the node keeps for topics with several readers."),
     LOG_WRITE_LATENCY_SECONDS(
             Source.NODE,
             Type.HISTOGRAM,

@@ -21,7 +21,8 @@ class QuickReadersTest {
         MemoryPool aside = responses.forQuickReader();
         assertThat(aside.take(4 * MIB, () -> {})).isTrue();
         boolean[] granted = {false};
-        assertThat(responses.forQuickReader().take(MIB, () -> granted[0] = true)).isFalse();
+        assertThat(responses.forQuickReader().take(MIB, () -> granted[0] = true))
+                .isFalse();
         aside.giveBack(4 * MIB);
         assertThat(granted[0]).isTrue();
     }
