@@ -29,7 +29,10 @@ import java.util.stream.LongStream;
 
 /** Decides whether an owner's writers should go through relays, and through which. */
 public final class RelayAdvisor {
+    private static final int MANY_NODES = 32;
+
     /** Each sends the owner up to 500 messages a second. */
+
     private static final int MAX_RELAYS = 12;
     /** A single relay would only drown in the owner's place. */
     private static final int MIN_RELAYS = 2;
@@ -255,8 +258,10 @@ public final class RelayAdvisor {
                 ranked.put(new SplittableRandom((long) hotRange << 32 | member.id()).nextLong(), member);
             }
         }
-        // Writers have no connection to a node that owns nothing.
-        Set<Incarnation> owners = table.partitions().stream().map(Partition::owner).collect(Collectors.toSet());
+        // Writers have no connection to a large cluster's spares.
+        Set<Incarnation> owners = table.members().size() <= MANY_NODES
+                ? Set.of()
+                : table.partitions().stream().map(Partition::owner).collect(Collectors.toSet());
         List<Member> quick = ranked.values().stream()
                 .filter(member -> !times.isSlow(member))
                 .sorted(Comparator.comparing(member -> !owners.contains(member.incarnation())))

@@ -60,8 +60,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.function.ToDoubleFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -158,6 +158,8 @@ final class ScriptedCluster implements Clock {
     private List<Partition> indexedRing = List.of();
     private Map<Incarnation, List<Partition>> byOwner = Map.of();
 
+    static final int RELAY_ABOVE = 10_000;
+
     /** Six nodes with four partitions each, after the term's grace. */
     ScriptedCluster() {
         this(IntStream.range(0, SETTINGS.foundingNodes()).mapToObj(Actor::new).toList(), 24, FormatLevel.FIRST);
@@ -178,7 +180,8 @@ final class ScriptedCluster implements Clock {
                         SETTINGS.grace(),
                         SETTINGS.splitDeadline(),
                         founders.size(),
-                        SETTINGS.hotAbove()));
+                        SETTINGS.hotAbove())
+                .relayingAbove(RELAY_ABOVE));
         commit(new Change.Seed("test", partitions), 1);
         if (formatLevel > FormatLevel.FIRST) {
             commit(new Change.RaiseFormatLevel(formatLevel), 1);

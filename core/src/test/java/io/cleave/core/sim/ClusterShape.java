@@ -112,6 +112,6 @@ public record ClusterShape(
                                 nodes,
                                 world.chance(0.5) ? 1 : 0)
                         .followingFrom(world.chance(0.5) ? 1 : 0)
-                        .withOwnersPerMachine(nodes % 2));
+                        .withLeastOwners(nodes % 2 == 0 ? 0 : 3));
     }
 }

@@ -100,7 +100,7 @@ public final class Rebalancer {
             return;
         }
         lookedAt = time.now();
-        Spares spares = new Spares(index, failureDetector);
+        Spares spares = new Spares(index, failureDetector, loads.totalRate());
         sharing = index.table().members().stream()
                 .filter(member ->
                         !failureDetector.isRetiring(member) && failureDetector.writableForMs(member.incarnation()) >= 0)
@@ -228,7 +228,7 @@ public final class Rebalancer {
 
     private List<Move> evenOut(long room, TableIndex index) {
         Evenness evenness = new Evenness(sharing, index, loads);
-        Spares spares = new Spares(index, failureDetector);
+        Spares spares = new Spares(index, failureDetector, loads.totalRate());
         List<Member> fit = index.table().members().stream()
                 .filter(node -> failureDetector.isFit(node.incarnation()) && !failureDetector.isRetiring(node))
                 .filter(node -> !spares.contains(node.id()))

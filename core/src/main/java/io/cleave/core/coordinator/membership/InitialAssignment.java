@@ -38,7 +38,7 @@ public final class InitialAssignment {
         if (founders.isEmpty() || !(founders.size() >= settings.foundingNodes() || nobodyElseComes || waitedEnough)) {
             return;
         }
-        Spares spares = new Spares(index, failureDetector);
+        Spares spares = new Spares(index, failureDetector, 0);
         founders = founders.stream()
                 .filter(founder -> !spares.contains(founder.node()))
                 .toList();
