@@ -32,7 +32,6 @@ public final class RelayAdvisor {
     private static final int MANY_NODES = 32;
 
     /** Each sends the owner up to 500 messages a second. */
-
     private static final int MAX_RELAYS = 12;
     /** A single relay would only drown in the owner's place. */
     private static final int MIN_RELAYS = 2;

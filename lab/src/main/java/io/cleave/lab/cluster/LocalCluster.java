@@ -87,7 +87,8 @@ public final class LocalCluster implements AutoCloseable {
      */
     public static LocalCluster startPart(
             Path folder, ClusterSpec spec, Fleet fleet, boolean founding, JvmOptions jvmOptions) {
-        Sizing sizing = Sizing.ofThisPart((spec.nodes() + fleet.nodeHosts() - 1) / fleet.nodeHosts(), fleet.nodeHosts());
+        Sizing sizing =
+                Sizing.ofThisPart((spec.nodes() + fleet.nodeHosts() - 1) / fleet.nodeHosts(), fleet.nodeHosts());
         LocalCluster cluster = new LocalCluster(
                 folder, spec.withMachines(fleet.nodeHosts()), fleet.places(), sizing, founding, jvmOptions);
         Runtime.getRuntime()

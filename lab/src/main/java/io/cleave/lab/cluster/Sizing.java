@@ -59,7 +59,9 @@ record Sizing(int nodes, int cores, boolean inFleet, int hosts) {
     Map<Setting, String> settings() {
         if (isSnug()) {
             // On so many machines, one node of each owns its partitions, and has the cores to itself.
-            return hosts >= CoordinatorSettings.USUAL_LEAST_OWNERS ? Map.of() : Map.of(Setting.LOG_LINGER, 20 * nodes / cores + "ms");
+            return hosts >= CoordinatorSettings.USUAL_LEAST_OWNERS
+                    ? Map.of()
+                    : Map.of(Setting.LOG_LINGER, 20 * nodes / cores + "ms");
         }
         if (!isCrowded()) {
             return Map.of();
