@@ -158,6 +158,8 @@ final class ScriptedCluster implements Clock {
     private List<Partition> indexedRing = List.of();
     private Map<Incarnation, List<Partition>> byOwner = Map.of();
 
+    static final int RELAY_ABOVE = 10_000;
+
     /** Six nodes with four partitions each, after the term's grace. */
     ScriptedCluster() {
         this(IntStream.range(0, SETTINGS.foundingNodes()).mapToObj(Actor::new).toList(), 24, FormatLevel.FIRST);
@@ -174,11 +176,12 @@ final class ScriptedCluster implements Clock {
 
     ScriptedCluster(List<Actor> founders, int partitions, int formatLevel, UnaryOperator<CoordinatorSettings> change) {
         settings = change.apply(new CoordinatorSettings(
-                SETTINGS.nodeTimeout(),
-                SETTINGS.grace(),
-                SETTINGS.splitDeadline(),
-                founders.size(),
-                SETTINGS.hotAbove()));
+                        SETTINGS.nodeTimeout(),
+                        SETTINGS.grace(),
+                        SETTINGS.splitDeadline(),
+                        founders.size(),
+                        SETTINGS.hotAbove())
+                .relayingAbove(RELAY_ABOVE));
         commit(new Change.Seed("test", partitions), 1);
         if (formatLevel > FormatLevel.FIRST) {
             commit(new Change.RaiseFormatLevel(formatLevel), 1);

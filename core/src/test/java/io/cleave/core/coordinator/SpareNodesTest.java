@@ -3,13 +3,17 @@ package io.cleave.core.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.ScriptedCluster.Actor;
+import io.cleave.core.coordinator.state.CoordinatorSettings;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.table.FormatLevel;
+import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
 import io.cleave.core.topic.TopicMemory;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Sixteen nodes on four machines, of which one on each machine is to own its partitions. Node n is on machine n % 4. */
 class SpareNodesTest {
@@ -22,7 +26,7 @@ class SpareNodesTest {
                     .toList(),
             PARTITIONS,
             FormatLevel.newest(),
-            settings -> settings.withOwnersPerMachine(1));
+            settings -> settings.withLeastOwners(4));
 
     @Test
     void theRingGoesToOneNodeOfEachMachineAndStaysThere() {
@@ -93,6 +97,29 @@ class SpareNodesTest {
         cluster.await(cluster.split(0), Phase.DONE);
 
         assertThat(owners()).hasSize(5);
+    }
+
+    @Test
+    void moreAreFilledWhenAllOwnersAreBusyWithSmallPartitions() {
+        cluster.heatOf = partition -> 4000;
+        cluster.run(MINUTE);
+
+        assertThat(owners()).hasSize(8);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"32, 4, 32", "48, 6, 36", "100, 50, 50", "120, 5, 35", "400, 20, 60", "400, 50, 50"})
+    void aClusterHasAtLeast32OwnersAndOneForEightNodes(int nodes, int machines, int owners) {
+        ScriptedCluster large = new ScriptedCluster(
+                IntStream.range(0, nodes)
+                        .mapToObj(id -> new Actor(id, 0, "m" + id % machines))
+                        .toList(),
+                1024,
+                FormatLevel.newest(),
+                settings -> settings.withLeastOwners(CoordinatorSettings.USUAL_LEAST_OWNERS));
+
+        assertThat(large.table.partitions().stream().map(Partition::owner).distinct())
+                .hasSize(owners);
     }
 
     @Test

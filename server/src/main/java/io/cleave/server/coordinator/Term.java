@@ -289,7 +289,8 @@ final class Term implements AutoCloseable {
                 config.number(Setting.FOLLOW_ABOVE),
                 config.number(Setting.FOLLOW_ABOVE) == 0 ? 0 : CoordinatorSettings.USUAL_FOLLOW_TOPICS,
                 config.number(Setting.RELIEF_ABOVE),
-                config.number(Setting.MACHINE_OWNERS));
+                config.number(Setting.RELAY_ABOVE),
+                config.number(Setting.RELIEF_ABOVE) == 0 ? 0 : CoordinatorSettings.USUAL_LEAST_OWNERS);
     }
 
     @Override

@@ -52,7 +52,7 @@ public final class FailureDetector {
     public final SlowNodes slowNodes;
     final GracePeriod grace;
     final MachineHealth machineHealth;
-    final int ownersPerMachine;
+    final int leastOwners;
 
     private final TermClock time;
     private final long timeoutMs;
@@ -79,7 +79,7 @@ public final class FailureDetector {
         this.time = time;
         timeoutMs = settings.nodeTimeout().toMillis();
         graceMs = settings.grace().toMillis();
-        ownersPerMachine = settings.ownersPerMachine();
+        leastOwners = settings.leastOwners();
         grace = new GracePeriod(time, graceMs);
         machineHealth = new MachineHealth(time, timeoutMs);
         slowNodes = new SlowNodes(time, timeoutMs);
