@@ -158,8 +158,6 @@ final class ScriptedCluster implements Clock {
     private List<Partition> indexedRing = List.of();
     private Map<Incarnation, List<Partition>> byOwner = Map.of();
 
-    static final int RELAY_ABOVE = 10_000;
-
     /** Six nodes with four partitions each, after the term's grace. */
     ScriptedCluster() {
         this(IntStream.range(0, SETTINGS.foundingNodes()).mapToObj(Actor::new).toList(), 24, FormatLevel.FIRST);
@@ -167,11 +165,7 @@ final class ScriptedCluster implements Clock {
 
     /** @param founders in order of id, from 0 */
     ScriptedCluster(List<Actor> founders, int partitions, int formatLevel) {
-        this(founders, partitions, formatLevel, 0);
-    }
-
-    ScriptedCluster(List<Actor> founders, int partitions, int formatLevel, int followTopics) {
-        this(founders, partitions, formatLevel, settings -> settings.followingFrom(followTopics));
+        this(founders, partitions, formatLevel, usual -> usual);
     }
 
     ScriptedCluster(List<Actor> founders, int partitions, int formatLevel, UnaryOperator<CoordinatorSettings> change) {
@@ -181,7 +175,7 @@ final class ScriptedCluster implements Clock {
                         SETTINGS.splitDeadline(),
                         founders.size(),
                         SETTINGS.hotAbove())
-                .relayingAbove(RELAY_ABOVE));
+                .relayingAbove(NoisyCluster.RELAY_ABOVE));
         commit(new Change.Seed("test", partitions), 1);
         if (formatLevel > FormatLevel.FIRST) {
             commit(new Change.RaiseFormatLevel(formatLevel), 1);
