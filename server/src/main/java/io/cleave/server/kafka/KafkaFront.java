@@ -17,6 +17,8 @@ import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Table;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.transaction.TransactionBroker;
 import io.cleave.server.config.Setting;
@@ -306,11 +308,17 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         port.collect(samples);
         RequestMetrics.FETCH_ERRORS.collect(samples);
         samples.add(Metric.READ_LATENCY_SECONDS, RequestMetrics.READS);
+        samples.add(Metric.SHARED_READ_BYTES_TOTAL, RequestMetrics.SHARED_BYTES.sum());
     }
 
     @Override
     public boolean changed(long hash) {
         return watches.changed(hash);
+    }
+
+    @Override
+    public void appended(Topic topic, long offset, Append stored) {
+        watches.appended(topic, offset, stored);
     }
 
     @Override
