@@ -1,6 +1,7 @@
 package io.cleave.core.coordinator;
 
 import io.cleave.core.coordinator.ScriptedCluster.Actor;
+import io.cleave.core.metrics.RoundTrip;
 import io.cleave.core.metrics.Stages;
 import io.cleave.core.metrics.Strain;
 import io.cleave.core.metrics.Timings;
@@ -10,7 +11,9 @@ import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Split;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -19,6 +22,7 @@ import java.util.stream.IntStream;
  */
 final class NoisyCluster {
     static final int CORES = 8;
+    static final int RELAY_ABOVE = 10_000;
     private static final int STEP_MS = 100;
 
     /** Stops of 5 to 50 ms have so much left, on average, when a request meets one. */
@@ -30,6 +34,12 @@ final class NoisyCluster {
     double hotRate = 45_000;
     double capacity = 70_000;
     double rateOfEachNode = 640;
+
+    /** Whether the hot range's writers are so many that a busy owner names relays. */
+    boolean hasManyWriters;
+
+    /** Further hot ranges, with their rates. */
+    final Map<HashRange, Double> otherHeat = new HashMap<>();
 
     // Of the hot appends so far.
     private double appends;
@@ -93,12 +103,21 @@ final class NoisyCluster {
         return stage.table.splits();
     }
 
+    boolean hasRelays(int node) {
+        return hasManyWriters && rates[node] > 0.75 * RELAY_ABOVE;
+    }
+
     double stolenFrom(int node) {
         return stolenCores[node % stolenCores.length];
     }
 
-    private double rateOf(Partition partition) {
+    double rateOf(Partition partition) {
         double share = partition.range().share();
+        for (Map.Entry<HashRange, Double> heat : otherHeat.entrySet()) {
+            if (heat.getKey().contains(partition.range().first())) {
+                return heat.getValue() * share / heat.getKey().share();
+            }
+        }
         return hot.contains(partition.range().first())
                 ? hotRate * share / hot.share()
                 : rateOfEachNode * backlogs.length * share;
@@ -115,7 +134,7 @@ final class NoisyCluster {
         stage.nodes.get(node).timings = new Timings(
                 new Stages(0, queue, 2000 + stall, 500, stall),
                 List.of(),
-                List.of(),
+                hasRelays(node) ? List.of(new RoundTrip((node + 1) % rates.length, 1000)) : List.of(),
                 new Strain(busyPercent, queue, stall));
     }
 }

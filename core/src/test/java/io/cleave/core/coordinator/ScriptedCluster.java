@@ -21,7 +21,6 @@ import io.cleave.core.protocol.Control.Adoption;
 import io.cleave.core.protocol.Control.CopyProgress;
 import io.cleave.core.protocol.Control.Heartbeat;
 import io.cleave.core.protocol.Control.Join;
-import io.cleave.core.protocol.Control.LookAt;
 import io.cleave.core.protocol.Control.PartitionLoad;
 import io.cleave.core.protocol.Control.Slice;
 import io.cleave.core.protocol.Control.Survey;
@@ -61,6 +60,7 @@ import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -76,7 +76,7 @@ final class ScriptedCluster implements Clock {
     private static final int STEP_MS = 20;
 
     /** A node that says what the test has set. */
-    static final class Actor {
+    static final class Actor extends Orders {
         final NodeInfo info;
         long run = 1;
         long heartbeatMs = 100;
@@ -88,14 +88,8 @@ final class ScriptedCluster implements Clock {
         boolean failsToRead;
         boolean replays;
         long logStalledMs;
-        long toldVersion;
-        long toldTimeoutMs;
-        int warnings;
         int machineBusyPercent;
         Timings timings = Timings.UNKNOWN;
-        List<Integer> toldSlow = List.of();
-        List<HashRange> warnedOf = List.of();
-        Incarnation following = Incarnation.NONE;
         TopicMemory memory = ROOMY;
         Control.Storage storage = Control.Storage.UNKNOWN;
 
@@ -164,17 +158,17 @@ final class ScriptedCluster implements Clock {
 
     /** @param founders in order of id, from 0 */
     ScriptedCluster(List<Actor> founders, int partitions, int formatLevel) {
-        this(founders, partitions, formatLevel, 0);
+        this(founders, partitions, formatLevel, usual -> usual);
     }
 
-    ScriptedCluster(List<Actor> founders, int partitions, int formatLevel, int followTopics) {
-        settings = new CoordinatorSettings(
+    ScriptedCluster(List<Actor> founders, int partitions, int formatLevel, UnaryOperator<CoordinatorSettings> change) {
+        settings = change.apply(new CoordinatorSettings(
                         SETTINGS.nodeTimeout(),
                         SETTINGS.grace(),
                         SETTINGS.splitDeadline(),
                         founders.size(),
                         SETTINGS.hotAbove())
-                .followingFrom(followTopics);
+                .relayingAbove(NoisyCluster.RELAY_ABOVE));
         commit(new Change.Seed("test", partitions), 1);
         if (formatLevel > FormatLevel.FIRST) {
             commit(new Change.RaiseFormatLevel(formatLevel), 1);
@@ -439,16 +433,8 @@ final class ScriptedCluster implements Clock {
         if (to.port() < 0 || nodes.get(to.port()).silent) {
             return;
         }
-        if (message instanceof LookAt lookAt) {
-            nodes.get(to.port()).toldSlow = lookAt.slowNodes();
-            nodes.get(to.port()).toldVersion = lookAt.version();
-            nodes.get(to.port()).toldTimeoutMs = lookAt.nodeTimeoutMs();
-        } else if (message instanceof Control.Suspected warning) {
-            nodes.get(to.port()).warnedOf = warning.ranges();
-            nodes.get(to.port()).warnings++;
-        } else if (message instanceof Control.Follow follow) {
-            nodes.get(to.port()).following = follow.writer();
-        } else if (message instanceof Control.Shed order) {
+        nodes.get(to.port()).note(message);
+        if (message instanceof Control.Shed order) {
             takerByGiver.put(to.port(), order.taker());
         } else if (message instanceof Control.RetentionPoll poll && nodes.get(to.port()).pledges) {
             var pledge = new Control.RetentionPledge(member(to.port()).incarnation(), poll.tableVersion(), 0);

@@ -5,6 +5,7 @@ import io.cleave.core.group.GroupBroker;
 import io.cleave.core.log.Logs;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.passing.Passing;
+import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.Passed;
 import io.cleave.core.protocol.Quotas;
@@ -16,6 +17,8 @@ import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Table;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.transaction.TransactionBroker;
 import io.cleave.server.config.Setting;
@@ -32,6 +35,7 @@ import io.cleave.server.kafka.api.TopicListApi;
 import io.cleave.server.kafka.common.DestinationHints;
 import io.cleave.server.kafka.common.RingUpdates;
 import io.cleave.server.kafka.common.TopicDirectory;
+import io.cleave.server.kafka.common.WholeCopies;
 import io.cleave.server.kafka.fetch.FetchApi;
 import io.cleave.server.kafka.fetch.Fetcher;
 import io.cleave.server.kafka.fetch.LowWatermarks;
@@ -185,10 +189,20 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         TopicLister lister = new TopicLister(
                 context.peers(), SystemClock.INSTANCE, tables, context.tables()::refresh, listingThread);
         int maxListed = context.config().number(Setting.MAX_LISTED_TOPICS);
+        WholeCopies copies = new WholeCopies();
+        context.peers().on(Control.LookAt.class, (from, news) -> copies.learn(news));
         lists = new TopicListApi(
-                self, tables, lister, directory, budgets.responses(), limits, maxListed, listingThread);
+                self, tables, lister, directory, budgets.responses(), copies, limits, maxListed, listingThread);
         metadata = new MetadataApi(
-                self, tables, context.tables()::refresh, directory, lists, ringUpdates, ringWaits, budgets.responses());
+                self,
+                tables,
+                context.tables()::refresh,
+                directory,
+                lists,
+                ringUpdates,
+                ringWaits,
+                budgets.responses(),
+                copies);
         TopicCreator creator = new TopicCreator(directory);
         topicAdmin = new TopicAdminApi(creator, controller, authorizer, tables);
         admin = new AdminApis(self, context.config().text(Setting.DATA_DIR), broker, directory, logs, tables);
@@ -294,11 +308,17 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         port.collect(samples);
         RequestMetrics.FETCH_ERRORS.collect(samples);
         samples.add(Metric.READ_LATENCY_SECONDS, RequestMetrics.READS);
+        samples.add(Metric.SHARED_READ_BYTES_TOTAL, RequestMetrics.SHARED_BYTES.sum());
     }
 
     @Override
     public boolean changed(long hash) {
         return watches.changed(hash);
+    }
+
+    @Override
+    public void appended(Topic topic, long offset, Append stored) {
+        watches.appended(topic, offset, stored);
     }
 
     @Override

@@ -129,8 +129,9 @@ final class LoadShedder {
         Look look = null;
         for (Trouble each : found) {
             Partition busiest = busiestOf(each.owner(), index);
-            Trouble trouble = each.isBehind() && troubles.hasSoared(busiest) ? each.spreadWidely() : each;
-            if (trouble.ways() > 1 || trouble.isBehind() || isWorthAMove(busiest, LEAST_SHARE)) {
+            Trouble trouble =
+                    troubles.hasSoared(busiest) && (each.isBehind() || each.isClimbing()) ? each.spreadWidely() : each;
+            if (trouble.ways() > 1 || trouble.isBehind() || isWorthAMove(busiest, LEAST_SHARE, index)) {
                 look = look == null ? new Look(index, isResting) : look;
                 reliefs.add(look.relieve(trouble, busiest));
             }
@@ -178,8 +179,21 @@ final class LoadShedder {
                 Math.min(2 * loads.totalOf(partition), loads.steady().of(partition)));
     }
 
-    private boolean isWorthAMove(Partition partition, double share) {
-        return loadOf(partition) >= Math.max(leastLoad, share * loads.totalRate());
+    /** The pieces of one seeded range count together, since its writers wait no less for its having been divided. */
+    private boolean isWorthAMove(Partition partition, double share, TableIndex index) {
+        if (loadOf(partition) < leastLoad) {
+            return false;
+        }
+        int seeded = index.table().snapshot().seededPartitions();
+        HashRange whole =
+                HashRange.evenShare(HashRange.evenShareOf(partition.range().first(), seeded), seeded);
+        Partition piece = index.table().partitionOf(whole.first());
+        double load = loadOf(piece);
+        while (piece.range().last() < whole.last()) {
+            piece = index.table().partitionOf(piece.range().last() + 1);
+            load += loadOf(piece);
+        }
+        return load >= share * loads.totalRate();
     }
 
     /** One look's remedies, each of which counts what those before it have given away. */
@@ -220,7 +234,7 @@ final class LoadShedder {
             if (isResting.test(busiest)) {
                 return Relief.none(facts + ", but the last attempt hasn't gone through");
             }
-            if (changesLeft < (isWorthAMove(busiest, GREAT_SHARE) ? 1 : CHANGES_IN_A_ROW / 2.0)) {
+            if (changesLeft < (isWorthAMove(busiest, GREAT_SHARE, index) ? 1 : CHANGES_IN_A_ROW / 2.0)) {
                 return Relief.none(facts + ", but so much has been moved lately that it must wait");
             }
             Chase chase = chases.get(busiest.range());
@@ -234,7 +248,8 @@ final class LoadShedder {
                 return Relief.none(facts + ", but that has just been moved in vain");
             }
             // With as much again beside it, a partition is a fair share to give away.
-            boolean movesWhole = (trouble.ways() == 1 || 2 * loadOf(busiest) <= trouble.load()) && !isChased;
+            boolean isFairShare = 2 * loadOf(busiest) <= trouble.load() && !troubles.hasSoared(busiest);
+            boolean movesWhole = (trouble.ways() == 1 || isFairShare) && !isChased;
             if (open != null && open.kind() != Split.Kind.REBALANCE) {
                 return relieveInSplit(trouble, busiest, open, facts, movesWhole || (trouble.isSlow() && !isChased));
             }
@@ -280,7 +295,9 @@ final class LoadShedder {
                 long others = trouble.ways() < Troubles.MOST_WAYS
                         ? 0
                         : placement.lightestFirst().stream()
-                                .filter(node -> placement.weightOf(node) < loadOf(partition) / 2)
+                                .filter(node -> node.id() != trouble.owner().id()
+                                        && (placement.weightOf(node) < loadOf(partition) / 2
+                                                || troubles.hasCpuToSpare(node)))
                                 .count();
                 if (Math.max(able.size(), others) >= ways - 1) {
                     takers.removeAll(List.copyOf(able.subList(0, Math.min(able.size(), ways - 1))));

@@ -8,6 +8,7 @@ import io.cleave.core.table.Table;
 import io.cleave.core.topic.TopicMemory;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * What the lease holder knows at one moment, for people.
@@ -42,6 +43,13 @@ public record Overview(
                         .allMatch(report -> report != null && report.tableVersion() >= tableVersion);
     }
 
+    /** For each node, whose copies of the ledger that it is writing lack entries. */
+    public Map<Integer, List<Integer>> laggingByWriter() {
+        return nodes.entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, node -> node.getValue().storage().laggingNodes()));
+    }
+
     /** What the policy made of the cluster when it last looked, and, oldest first, what it has done in this term. */
     public record Reasoning(List<String> reasons, List<Deed> deeds) {}
 
@@ -50,8 +58,8 @@ public record Overview(
      * @param waitedMs for how long a round has been waiting for owners
      * @param holdUps in plain words, what holds expiry back
      */
-    public record Expiry(long keptBytes, long waitedMs, List<String> holdUps) {
-        public static final Expiry UNHINDERED = new Expiry(0, 0, List.of());
+    public record Expiry(long keptBytes, long waitedMs, List<String> holdUps, boolean hasObjectStore) {
+        public static final Expiry UNHINDERED = new Expiry(0, 0, List.of(), false);
     }
 
     public record Deed(long atMs, String what) {}

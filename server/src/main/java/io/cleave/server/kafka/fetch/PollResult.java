@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.BaseRecords;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,8 @@ final class PollResult {
     private int batches;
     private long firstOffset;
     private long nextOffset;
+    private RecentBatches.@Nullable Batch recent;
+    private long recentFrom = Long.MAX_VALUE;
     private boolean adopted;
     private boolean tooLarge;
 
@@ -92,16 +95,22 @@ final class PollResult {
     }
 
     static int bytesOf(Collection<PollResult> topics) {
-        return topics.stream().mapToInt(PollResult::bytes).sum();
+        int bytes = 0;
+        for (PollResult topic : topics) {
+            bytes += topic.bytes();
+        }
+        return bytes;
     }
 
-    /** What their reader will probably ask for next, with those first that got nothing. */
+    /** What their reader will probably ask of the log next, with those first that got nothing. */
     static List<PollResult> restOf(List<PollResult> read) {
         List<PollResult> rests = new ArrayList<>();
         for (PollResult topic : read.stream()
                 .sorted(Comparator.comparing(PollResult::hasRecords))
                 .toList()) {
-            if (topic.view != null && topic.hasBacklog() && topic.nextOffset() < topic.end()) {
+            if (topic.view != null
+                    && topic.hasBacklog()
+                    && topic.nextOffset() < Math.min(topic.end(), topic.recentFrom)) {
                 PollResult rest = new PollResult(topic.cursor, topic.view, topic.nextOffset(), topic.maxBytes);
                 rest.bytesPerRecord = topic.bytesPerRecord();
                 rests.add(rest);
@@ -231,7 +240,7 @@ final class PollResult {
     }
 
     CompletableFuture<List<BatchPlace>> locate(LogReader logs, long count, int maxBatches) {
-        return Objects.requireNonNull(view).locate(logs, offset, count, maxBatches);
+        return Objects.requireNonNull(view).locate(logs, offset, Math.min(count, recentFrom - offset), maxBatches);
     }
 
     CompletableFuture<List<StoredBatch>> copy(LogReader logs, int bytes) {
@@ -271,6 +280,44 @@ final class PollResult {
         recordCount += count;
         batches++;
         nextOffset = first + count;
+    }
+
+    /**
+     * Notes where the recent batches begin, since the log needn't be read beyond that. If its whole backlog is among them, it counts
+     * as read already.
+     *
+     * @param largestBytes a first batch over this is left to the log, whose reader knows when such a one may be sent
+     */
+    void findRecent(RecentBatches batches, int largestBytes, long nowNanos) {
+        if (adopted
+                || view == null
+                || offset < view.deletedBefore()
+                || (view instanceof KeptView kept && offset < kept.tailStart())) {
+            return;
+        }
+        RecentBatches.Batch first = batches.firstFrom(cursor.hash(), view.life(), offset, nowNanos);
+        if (first != null && first.end() <= end() && first.bytes.length <= largestBytes) {
+            recent = first;
+            recentFrom = first.offset;
+            adopted = recentFrom == offset;
+        }
+    }
+
+    /** Takes the recent batches that follow what it has, as far as they fit. Returns the room that is left. */
+    int takeRecent(FetchedBytes memory, int roomBytes) {
+        int left = roomBytes;
+        long end = end();
+        while (recent != null
+                && error == Errors.NONE
+                && recent.offset == nextOffset()
+                && recent.end() <= end
+                && recent.bytes.length <= left
+                && (!hasRecords() || bytes() + recent.bytes.length <= maxBytes)) {
+            keep(recent.offset, recent.records, ByteBuffer.wrap(recent.bytes), memory, 0);
+            left -= recent.bytes.length;
+            recent = recent.next();
+        }
+        return left;
     }
 
     boolean beginsLike(@Nullable PollResult other) {
@@ -378,15 +425,26 @@ final class PollResult {
                             ? Errors.UNKNOWN_TOPIC_ID
                             : error);
         }
-        long end = endProved ? view.end() : UNKNOWN;
         boolean tooNewAnError = error == Errors.KAFKA_STORAGE_ERROR && version < 6;
         return new PartitionData()
                 .setPartitionIndex(cursor.partition().index())
                 .setErrorCode((tooNewAnError ? Errors.NOT_LEADER_OR_FOLLOWER : error).code())
-                .setHighWatermark(end)
-                .setLastStableOffset(endProved ? view.stable() : UNKNOWN)
+                .setHighWatermark(highWatermark())
+                .setLastStableOffset(lastStableOffset())
                 .setAbortedTransactions(aborted)
                 .setLogStartOffset(start)
-                .setRecords(records == null ? MemoryRecords.EMPTY : records);
+                .setRecords(records());
+    }
+
+    long highWatermark() {
+        return endProved && view != null ? view.end() : UNKNOWN;
+    }
+
+    long lastStableOffset() {
+        return endProved && view != null ? view.stable() : UNKNOWN;
+    }
+
+    BaseRecords records() {
+        return records == null ? MemoryRecords.EMPTY : records;
     }
 }

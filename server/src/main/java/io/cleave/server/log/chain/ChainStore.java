@@ -106,6 +106,17 @@ public final class ChainStore {
         return borrowed;
     }
 
+    public LedgerRegister register() {
+        return new LedgerRegister(this, store, scheduler);
+    }
+
+    /** By the store alone, and never by what is remembered of it. */
+    CompletableFuture<Long> lastLedgerInStore(long logId) {
+        return get(path(logId), ChainStore::decode)
+                .thenApply(found ->
+                        found.map(Stored::chain).orElse(Chain.UNWRITTEN).lastLedgerId());
+    }
+
     /** Empty unless it has been read or written. */
     Optional<Stored> stored(long logId) {
         return Optional.ofNullable(newest.get(logId)).filter(stored -> stored.version() != ABSENT);
@@ -136,6 +147,11 @@ public final class ChainStore {
     /** Applies a change by compare-and-set, and gives the result. If this fails, the change may still land. */
     public CompletableFuture<Chain> update(long logId, UnaryOperator<Chain> change) {
         return update(logId, change, List.of(), ATTEMPTS);
+    }
+
+    /** As {@link #update}, but the first try takes the chain to be as it was fetched earlier. */
+    public CompletableFuture<Chain> updateFrom(long logId, Stored fetched, UnaryOperator<Chain> change) {
+        return update(logId, fetched, change, List.of(), ATTEMPTS);
     }
 
     /**
@@ -306,22 +322,25 @@ public final class ChainStore {
 
     private CompletableFuture<Chain> update(
             long logId, UnaryOperator<Chain> change, List<Op> checks, int attemptsLeft) {
-        return fetch(logId).thenCompose(before -> {
-            Chain after = change.apply(before.chain());
-            if (after.equals(before.chain())) {
+        return fetch(logId).thenCompose(before -> update(logId, before, change, checks, attemptsLeft));
+    }
+
+    private CompletableFuture<Chain> update(
+            long logId, Stored before, UnaryOperator<Chain> change, List<Op> checks, int attemptsLeft) {
+        Chain after = change.apply(before.chain());
+        if (after.equals(before.chain())) {
+            return CompletableFuture.completedFuture(after);
+        }
+        return write(logId, after, before.version(), checks).thenCompose(code -> {
+            if (code == Code.OK) {
                 return CompletableFuture.completedFuture(after);
             }
-            return write(logId, after, before.version(), checks).thenCompose(code -> {
-                if (code == Code.OK) {
-                    return CompletableFuture.completedFuture(after);
-                }
-                boolean lostRace = code == Code.BADVERSION || code == Code.NODEEXISTS;
-                return lostRace && attemptsLeft > 1
-                        ? update(logId, change, checks, attemptsLeft - 1)
-                        : (lostRace ? forgetIfAhead(logId) : CompletableFuture.<Void>completedFuture(null))
-                                .thenCompose(ignored -> CompletableFuture.<Chain>failedFuture(
-                                        KeeperException.create(code, path(logId))));
-            });
+            boolean lostRace = code == Code.BADVERSION || code == Code.NODEEXISTS;
+            return lostRace && attemptsLeft > 1
+                    ? update(logId, change, checks, attemptsLeft - 1)
+                    : (lostRace ? forgetIfAhead(logId) : CompletableFuture.<Void>completedFuture(null))
+                            .thenCompose(ignored ->
+                                    CompletableFuture.<Chain>failedFuture(KeeperException.create(code, path(logId))));
         });
     }
 
@@ -437,7 +456,7 @@ public final class ChainStore {
         return folder + "/" + logId;
     }
 
-    private <T> CompletableFuture<T> timed(CompletableFuture<T> call) {
+    <T> CompletableFuture<T> timed(CompletableFuture<T> call) {
         return scheduler.withTimeout(call, TIMEOUT_MILLIS);
     }
 }
