@@ -8,10 +8,10 @@ A new user of dd0c27e found that its pages read as a proof or a diary. They had 
 | --- | --- |
 | Tighten the sentences, page by page. | Several commits had done that, and the total stayed at 69,000, since each new feature brought its exceptions. It also cost promises: sentences that only said what holds [were the ones dropped](reviews-of-changed-checks.md#changes-that-came-with-format-level-8). |
 | Delete the exceptions. | Not tried. They are true, and some are the only record of a limit. |
-| **Sort by reader.** A user's page says what one sees and does, and links to the rule. | The written pages went from 59,900 to 27,800 words, and the whole to 37,700. |
+| **Sort by reader.** A user's page says what one sees and does, and links to the rule. | The written pages went from 59,900 to 27,000 words, and the whole to 37,200, with what other work added to them meanwhile. Two new pages add 1,000. |
 
-Of the 32,100 words that left, about 12,200 moved to `docs/internals` and 2,600 to [the journal](figures-of-many-commits.md). The rest were repeats, accounts of runs and tests, conditions on format levels, and tables that the generated references have too.
-So the whole is 54% of what it was, and not half. The generated references weren't touched, since they are the commands' own help.
+Of the 33,000 words that left, about 12,800 moved to `docs/internals` and 2,600 to [the journal](figures-of-many-commits.md). The rest were repeats, accounts of runs and tests, conditions on format levels, and tables that the generated references have too.
+So the whole is 53% of what it was, and not half. The generated references weren't touched, since they are the commands' own help.
 
 ## What was checked
 

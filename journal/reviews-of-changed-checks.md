@@ -122,3 +122,19 @@ A model that wrote none of these read the tests that changed between f905b61 and
 - Fifteen bugs are new among the known issues.
 
 Some had only been dropped in a shortening, among them that a paused restore changes nothing when it wakes, and that a fork refuses the original's store. They are back.
+
+## Changes that came with format level 9
+
+The same model read these as they were handed in.
+
+| check | verdict |
+| --- | --- |
+| `ParticipantRulesTest` | Stricter: a marked case now demands the fix. |
+| `Simulation`, `ClusterShape` | Some seeds gain logins, transactions or spare nodes, and none loses a check. |
+| `OwnLogTest` | The same assertions, at the new limit of eight unanswered writes. |
+| The simulations of families, losses and reclaiming; `UnreadableRecordTest`, `ReplayAudit`, `ObjectStoreIT` | As strict. Packs are the default, and the runs that had them now go without. |
+| `ReclaimedLedgerTest`, `ScriptedCluster` | The same assertions. The first waits for a close's third copy before it deletes the ledger. |
+| `IdleReadersTest` | **Slightly narrower.** Its idle crowd is shown a missing topic, so it no longer shows that a change which leaves a topic's view equal is cheap. |
+
+Packs by default narrow three promises for a cluster with no settings. Any backup but the newest, and a store's snapshot, can now lose records of any age, and stopped backups hold expiry back. A size limit that is set later spares what is packed.
+And `topic undelete --emptied` reaches about an hour back, where it reached the whole retention.
