@@ -134,6 +134,7 @@ The same model read these as they were handed in.
 | `OwnLogTest` | The same assertions, at the new limit of eight unanswered writes. |
 | The simulations of families, losses and reclaiming; `UnreadableRecordTest`, `ReplayAudit`, `ObjectStoreIT` | As strict. Packs are the default, and the runs that had them now go without. |
 | `ReclaimedLedgerTest`, `ScriptedCluster` | The same assertions. The first waits for a close's third copy before it deletes the ledger. |
+| `ServerProcess.pause`, `AppendRouterTest` | As strict. A pause stops the sentinel too, so `FrozenOwnerIT` and `UnreachableOwnerIT` see what they saw. A workload's pause of one process leaves it running, which is milder for direct clients. |
 | `IdleReadersTest` | **Slightly narrower.** Its idle crowd is shown a missing topic, so it no longer shows that a change which leaves a topic's view equal is cheap. |
 
 Packs by default narrow three promises for a cluster with no settings. Any backup but the newest, and a store's snapshot, can now lose records of any age, and stopped backups hold expiry back. A size limit that is set later spares what is packed.
