@@ -79,9 +79,13 @@ class Loads(Faults):
         until(lambda: cluster.cleave(f"table forget-backup --config {config}"), 30)
 
 
+def compile_java(checkout: str) -> None:
+    subprocess.run(["javac", "-proc:none", "-d", "classes", "-cp", checkout + "/lab/target/lib/*", *HERE.glob("programs/*.java")], check=True)
+
+
 def start_programs(checkout: str, servers: str, options: dict[str, str], bootstrap: str) -> dict[str, subprocess.Popen[bytes]]:
     java = ["java", "-Xmx700m", "-XX:+UseSerialGC", "-cp", f"classes:{checkout}/lab/target/lib/*"]
-    subprocess.run(["javac", "-proc:none", "-d", "classes", *java[-2:], *HERE.glob("programs/*.java")], check=True)
+    compile_java(checkout)
     go = {"GO111MODULE": "off", "GOPATH": "/usr/share/gocode", "CGO_ENABLED": "0"}
     subprocess.run(["go", "build", "-o", "sarama", HERE / "programs/sarama.go"], check=True, env=os.environ | go)
     python = [sys.executable, "-B", str(HERE / "python_clients.py")]
@@ -153,7 +157,7 @@ def play(options: dict[str, str]) -> Findings:
         log("wrong", what="a producer never finished", finished=[done["who"] for done in recorded("done")])
     until(lambda: has_caught_up(cluster), 120, 5)
     log("end")
-    print(sum(change.get("asked_by") == "(policy)" for change in cluster.api("splits")), "of the latest changes were the policy's")
+    print(sum(change.get("requested_by") == "(policy)" for change in cluster.api("splits")), "of the latest changes were the policy's")
     for kind, program in programs.items():
         if program.poll() is not None:
             log("wrong", what="a client ended", who=kind)

@@ -1,5 +1,5 @@
 """librdkafka, kafka-python, and raw live readers. The arguments are which of those, the servers, the topics to read and the producers,
-which write while the file "write" exists."""
+which write while the file "write" exists. A further one names librdkafka's group, and its settings in NAME.properties."""
 import itertools
 import os
 import random
@@ -10,14 +10,17 @@ from functools import partial
 from typing import Any
 
 import confluent_kafka
-import kafka
 
 import wire
 from record import Log
 from rig import now, spawn, until
 
-kind, servers, topics, producers = sys.argv[1:]
-log = Log(kind)
+kind, servers, topics, producers, *named = sys.argv[1:]
+name = named[0] if named else kind
+log = Log(name)
+settings = {"bootstrap.servers": servers} | dict(line.strip().split("=", 1) for file in named for line in open(file + ".properties"))
+if kind == "python":  # The newer librdkafka's Python doesn't have it.
+    import kafka
 
 
 def numbers(pause: float) -> Iterator[int]:
@@ -32,7 +35,7 @@ def rdkafka_write(who: str) -> None:
         log("put", who=who, n=number, t0=t0, **({"why": error.str()} if error else {"o": sent.offset()}))
     how = who.split("-")[1]
     more = {"acks": how[-1]} if "acks" in how else {"enable.idempotence": str(how != "default")}
-    producer = confluent_kafka.Producer({"bootstrap.servers": servers, **more})
+    producer = confluent_kafka.Producer(settings | more)
     for number in numbers(0.008):
         send = partial(producer.produce, value=f"{who}:{number}", on_delivery=partial(note, number, now()))
         send("s.", key=f"s.{who}{number % 30}") if how == "carrier" else send(who, partition=number % 3)
@@ -42,13 +45,13 @@ def rdkafka_write(who: str) -> None:
 
 
 def rdkafka_read() -> None:
-    consumer = confluent_kafka.Consumer({"bootstrap.servers": servers, "group.id": kind})
-    consumer.subscribe(topics.split(","), on_assign=lambda *_: log("join", who=kind))
+    consumer = confluent_kafka.Consumer(settings | {"group.id": name})
+    consumer.subscribe(topics.split(","), on_assign=lambda *_: log("join", who=name))
     while True:
         if (seen := consumer.poll(0.5)) is not None and seen.error():
-            log("error", who=kind, why=seen.error().str())
+            log("error", who=name, why=seen.error().str())
         elif seen is not None:
-            log("seen", who=kind, t=seen.topic(), p=seen.partition(), o=seen.offset(), v=seen.value().decode())
+            log("seen", who=name, t=seen.topic(), p=seen.partition(), o=seen.offset(), v=seen.value().decode())
 
 
 def python_write(who: str) -> None:

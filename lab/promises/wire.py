@@ -147,3 +147,27 @@ def leader(address: Address, topic: str, partition: int) -> Address | None:
                 return {"at": brokers.get(owner)}
         return {}
     return call(address, Request(3, 1, array([text(topic)]), parse)).get("at")
+
+
+def topics() -> Request:
+    def parse(answer: Reader) -> Answer:
+        for _ in range(answer.number("i")):
+            answer.after_name("i", "i")
+            answer.text()
+        names = []
+        for _ in range(answer.number("ii")):
+            answer.number("h")
+            names.append(answer.text())
+            for _ in range(answer.number("bi")):
+                answer.take(4 * answer.number("hiii"))
+                answer.take(4 * answer.number("i"))
+        return {"names": names}
+    return Request(3, 1, struct.pack(">i", -1), parse)
+
+
+def handshake(mechanism: str) -> Request:
+    return Request(17, 1, text(mechanism), lambda answer: {"e": answer.number("h")})
+
+
+def authenticate(message: str) -> Request:
+    return Request(36, 1, struct.pack(">i", len(message)) + message.encode(), lambda answer: {"e": answer.number("h"), "why": answer.text()})

@@ -1,4 +1,6 @@
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -13,19 +15,29 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
-/** Kafka's Java clients. The arguments are the servers, the topics to read and the producers. */
+/**
+ * Kafka's Java clients. The arguments are the servers, the topics to read and the producers. A further one names the group, and
+ * its settings in NAME.properties.
+ */
 public final class JavaClients {
     private static final int TRANSACTION = 6;
 
-    private final Events events = new Events("java");
-    private final String servers;
+    private final String name;
+    private final Events events;
+    private final Map<String, Object> common = new HashMap<>();
 
-    private JavaClients(String servers) throws IOException {
-        this.servers = servers;
+    private JavaClients(String name) throws IOException {
+        this.name = name;
+        events = new Events(name);
     }
 
     public static void main(String[] arguments) throws IOException {
-        JavaClients clients = new JavaClients(arguments[0]);
+        JavaClients clients = new JavaClients(arguments.length > 3 ? arguments[3] : "java");
+        clients.common.put("bootstrap.servers", arguments[0]);
+        if (arguments.length > 3) {
+            Files.readAllLines(Path.of(clients.name + ".properties"))
+                    .forEach(line -> clients.common.put(line.split("=", 2)[0], line.split("=", 2)[1]));
+        }
         for (String who : arguments[2].split(",")) {
             new Thread(() -> clients.write(who)).start();
         }
@@ -33,7 +45,7 @@ public final class JavaClients {
     }
 
     private void write(String who) {
-        Map<String, Object> settings = new HashMap<>(Map.of("bootstrap.servers", servers));
+        Map<String, Object> settings = new HashMap<>(common);
         if (who.contains("acks")) {
             settings.put("acks", who.substring(who.length() - 1));
         } else if (who.endsWith("transactions")) {
@@ -99,8 +111,8 @@ public final class JavaClients {
     }
 
     private void read(List<String> topics) {
-        Map<String, Object> settings =
-                Map.of("bootstrap.servers", servers, "group.id", "java", "isolation.level", "read_committed");
+        Map<String, Object> settings = new HashMap<>(common);
+        settings.putAll(Map.of("group.id", name, "isolation.level", "read_committed"));
         var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
         consumer.subscribe(topics, new ConsumerRebalanceListener() {
             @Override
@@ -108,18 +120,18 @@ public final class JavaClients {
 
             @Override
             public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-                events.log("join", "who", "java");
+                events.log("join", "who", name);
             }
         });
         while (true) {
             try {
                 for (var seen : consumer.poll(Duration.ofMillis(200))) {
                     events.log(
-                            "seen", "who", "java", "t", seen.topic(), "p", seen.partition(), "o", seen.offset(), "v",
+                            "seen", "who", name, "t", seen.topic(), "p", seen.partition(), "o", seen.offset(), "v",
                             seen.value());
                 }
             } catch (KafkaException e) {
-                events.log("error", "who", "java", "why", e);
+                events.log("error", "who", name, "why", e);
             }
         }
     }
