@@ -35,7 +35,9 @@ class Bucket:
         os.makedirs("v/weed")
         options = ("server -dir=v/weed -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false -master.volumeSizeLimitMB=256 "
                    "-volume.max=32 -volume.minFreeSpace=0 -s3 -s3.port.iceberg=0 -s3.config=s3.json")
-        subprocess.Popen([WEED, *options.split()], stdout=open("weed.out", "w"), stderr=subprocess.STDOUT)
+        # Its parts talk through sockets in /tmp, which another run's would share.
+        line = f"mount --bind . /mnt && cd /mnt && mount -t tmpfs t /tmp && exec {WEED} {options}"
+        subprocess.Popen(["unshare", "--mount", "sh", "-c", line], stdout=open("weed.out", "w"), stderr=subprocess.STDOUT)
         need(until(lambda: self.ask("PUT", "") is not None, 90, 1), "the bucket couldn't be made")
         server = ThreadingHTTPServer((CLIENT, 9000), type("Handler", (Proxy,), {"bucket": self}))
         threading.Thread(target=server.serve_forever, daemon=True).start()

@@ -34,7 +34,7 @@ class Loads(Faults):
         """Cleave's clients write as fast as they can to one node's topics, until it ebbs."""
         owners = defaultdict(list)
         for topic in self.random.sample(range(self.topics), 600):
-            owners[self.cluster.api(f"locate?topic=m{topic}").get("partition", {}).get("node")].append(topic)
+            owners[self.cluster.api(f"locate?topic=m{topic}").get("partition", {}).get("owner")].append(topic)
         node = max(owners, key=lambda owner: len(owners[owner]))
         self.note("flood node", node)
         Path("flood.new").write_text("".join(f"{topic}\n" for topic in owners[node]))
@@ -133,7 +133,7 @@ def play(options: dict[str, str]) -> Findings:
     cluster = Cluster(options["checkout"], log, int(options["nodes"]), settings, int(options["zones"]))
     for node in cluster.nodes:
         node.jvm = f"{JVM} -Xmx{options['heap']} {options['jvm']}"
-    cluster.found()
+    cluster.found(by_command="rollz" in options["faults"])
     need(until(lambda: cluster.cleave("family add s. --carrier 3 --feed 2"), 60), "no family")
     need(not options["age"] or cluster.cleave(f"retention set --reclaim-after {options['age']} --yes"), "no reclaim age")
     for topic in {topic for topic, _ in HOMES if not topic.startswith("s.")}:

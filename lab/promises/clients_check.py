@@ -20,12 +20,13 @@ def flaws_of(who: str, kinds: dict[str, list[Event]], logs: Logs) -> Findings:
     flaws: Findings = defaultdict(list)
     places: dict[int, list[int]] = defaultdict(list)
     puts = {put["n"]: put for put in kinds["put"] if put["who"] == who}
+    last = max(puts)
     outcomes = {ended["n"] // TRANSACTION: ended for ended in kinds["ended"] if ended["who"] == who}
     for home in {home_of(who, number) for number in range(30)}:
         highest = -1
         for offset, value in logs[home].items():
             number = int(value.split(":")[1])
-            if value != f"{who}:{number}" or home_of(who, number) != home or number > max(puts) + 10_000:
+            if value != f"{who}:{number}" or home_of(who, number) != home or number > last + 10_000:
                 flaws["invented"].append({"in": home, "v": value})
             elif number < highest and not places[number]:
                 flaws["reordered"].append(puts.get(number, {}) | {"after": highest})
@@ -104,6 +105,10 @@ def check(record: list[Event]) -> Findings:
     for who in kinds["begin"][0]["producers"]:
         allowed = () if is_calm else ("failed",) if who in EXACT else ("failed", "repeated", "reordered") + ("lost",) * who.endswith("0")
         found.update({f"{who}: {flaw}": cases for flaw, cases in flaws_of(who, kinds, logs).items() if flaw not in allowed})
+    orders = [order for order in kinds["order"] if order["id"]]
+    for earlier, later in zip(orders, orders[1:]):
+        if later["id"] <= earlier["id"]:
+            found["the table went back: a ring change got an earlier one's id"].append(later)
     check_feed(logs, found)
     check_groups(kinds, logs, is_calm, found)
     check_watchers(kinds, logs[WATCHED, 0], found)

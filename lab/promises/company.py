@@ -86,6 +86,7 @@ class Endpoints(BaseHTTPRequestHandler):
     def answer(self, body: object) -> None:
         data = json.dumps(body).encode()
         self.send_response(200)
+        self.send_header("Content-Type", "application/json")
         self.send_header("Content-Length", str(len(data)))
         self.end_headers()
         self.wfile.write(data)

@@ -1,11 +1,10 @@
 """Faults and ring changes for a cluster. A scenario names the methods that it wants played."""
 import random
-import shutil
 import signal
 import time
 import uuid
 
-from rig import CLIENT, Cluster, Host, now, sh, spawn, until
+from rig import CLIENT, Cluster, Host, need, now, sh, spawn, until
 
 
 class Faults:
@@ -141,16 +140,47 @@ class Faults:
         host, is_old = self.random.choice(self.cluster.nodes), self.random.random() < 0.6
         if not self.may_strike_a_disk():
             return
-        host.send(signal.SIGSTOP)
-        time.sleep(0.05)
-        sh(f"cp -a --sparse=always {host.dir} {host.dir}.old" if is_old else f"mkdir {host.dir}.old")
-        host.send(signal.SIGCONT)
+        host.take_snapshot()
         time.sleep(self.random.choice((0.2, 2, 5)))
         self.victim("old disk" if is_old else "empty disk", host).stop()
-        sh(f"rm -rf {host.dir}/* && cp -a {host.dir}.old/. {host.dir}")
-        shutil.rmtree(f"{host.dir}.old")
+        host.replace_disk(is_old)
         host.start()
         time.sleep(4)
+
+    def rollz(self) -> None:
+        """An orchestrator replaces every node's disk in turn, and goes on the moment that its probe allows."""
+        self.cluster.healthy(120)
+        for host in self.random.sample(self.cluster.nodes, len(self.cluster.nodes)):
+            self.victim("replace", host).stop(signal.SIGTERM)
+            host.replace_disk(False)
+            host.start()
+            need(until(host.may_roll, 150, 0.02), f"{host.name} never became ready: {self.cluster.problems()}")
+
+    def second_restart(self) -> None:
+        """One store member's machine is dead, and the others are restarted cleanly, after which the cluster must serve. Then one of them
+        comes back with an older disk and meets the dead one, while the only one that knows better is frozen."""
+        dead, *others = self.random.sample(self.cluster.controls, 3)
+        self.cluster.healthy(120)
+        self.victim("down", dead).stop()
+        time.sleep(8)
+        for host in others:
+            self.victim("stop", host).stop(signal.SIGTERM)
+            host.take_snapshot()
+            host.start()
+            time.sleep(5)
+            self.cluster.expect_health("a clean restart while a machine is down", "serving")
+            time.sleep(8)
+        self.victim("old disk", others[1]).stop(self.random.choice((signal.SIGTERM, signal.SIGKILL)))
+        others[1].replace_disk(True)
+        if self.random.randrange(2):
+            others[1].start()
+            time.sleep(self.random.choice((3, 10)))
+        self.victim("freeze", others[0]).send(signal.SIGSTOP)
+        dead.start()
+        others[1].start()
+        time.sleep(20)
+        others[0].send(signal.SIGCONT)
+        self.cluster.expect_health("a machine's return")
 
     def drain(self) -> None:
         host = self.victim("drain", self.random.choice(self.cluster.nodes))

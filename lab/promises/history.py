@@ -176,5 +176,5 @@ class History:
             patience = max(patience, 1)
 
     def delete_all(self, cluster: Cluster) -> None:
-        for name in [*self.model.topics, "ballast"]:
+        for name in [*self.model.topics, "ballast", "deleted", "trimmed"]:
             until(lambda: wire.call(cluster.gateway.kafka, wire.delete(name))["e"] in (0, 3), 30)

@@ -18,8 +18,10 @@ from history_check import FOREVER
 from record import Findings, Log, judge
 from rig import Cluster, Host, need, now, sh, spawn, until
 
-DEFAULTS = {"seconds": "0", "every": "3", "age": "5", "topics": "72", "backups": "6", "objects": "moody", "zones": "0", "later": "", "plant": "",
+# A slash in `faults` separates decks that are played one after the other.
+DEFAULTS = {"seconds": "0", "every": "3", "age": "5", "topics": "72", "backups": "6", "objects": "moody", "zones": "0", "later": "", "reclaim": "", "plant": "",
             "faults": "kill,pause,cut,midmove,everything,roll,heirs,link,disk,drain,lose_objects,restore"}
+SECRETS = {"deleted": os.urandom(32), "trimmed": os.urandom(32)}
 
 
 def packs_of(host: Host) -> list[Path]:
@@ -192,6 +194,29 @@ class Procedures(Faults):
         time.sleep(12)
         sh("rm v/*/.filler")
 
+    def holders_of(self, secret: bytes) -> list[str]:
+        """Spare files are left out, since the manual allows them two hours."""
+        files = [file for file in Path("v").glob("n?/bookie/entries/*.log") if secret in (until(file.read_bytes, 0) or b"")]
+        keys = self.bucket.objects() if self.options["objects"] != "none" else {}
+        return [str(file) for file in files] + [key for key in keys if "/fork-" not in key and secret in (self.bucket.ask("GET", "/" + key) or b"")]
+
+    def erase(self) -> None:
+        """Deleted records' bytes must go within twice the reclaim age, and some time for rewriting, backups and a crowded machine."""
+        with self.weather:
+            self.cluster.healthy(60)
+            held = {name: need(self.holders_of(secret), "a secret isn't on the disks") for name, secret in SECRETS.items()}
+            self.note("erase from", held)
+            need(self.history.insist(wire.delete("deleted"), 3) and self.history.insist(wire.trim("trimmed", 1)), "nothing was deleted")
+            began, age = now(), float(self.options["reclaim"] or self.history.age)
+            if not until(lambda: not any(map(self.holders_of, SECRETS.values())), 2 * age + 60, 5):
+                left = {name: self.holders_of(secret) for name, secret in SECRETS.items()}
+                self.cluster.cleave("retention show")
+                self.log("wrong", what="deleted records outlast twice the reclaim age", left=left, problems=self.cluster.problems())
+            self.note(f"erasure was awaited for {now() - began:.0f} s")
+
+    def set_reclaim_age(self) -> None:
+        self.history.set_age(self.history.age, f"--reclaim-after {self.options['reclaim']}s")
+
     def other_age(self) -> None:
         age = self.history.age * self.random.choice((1, 2, 4))
         with self.history.editing:
@@ -203,9 +228,19 @@ def add_ballast(history: History) -> None:
     """Dead bytes, without which the cluster has no reason to shorten its logs."""
     history.insist(wire.create("ballast", 8, {"retention.ms": 1000}))
     producer = confluent_kafka.Producer({"bootstrap.servers": history.cluster.bootstrap, "log_level": 0})
-    for number in range(1500):
+    for number in range(2800):
         producer.produce("ballast", os.urandom(200_000), partition=number % 8)
         producer.flush(10)
+
+
+def add_secrets(history: History) -> None:
+    """Each lies in noise, so that no compression hides it, and a record that stays follows it."""
+    producer = confluent_kafka.Producer({"bootstrap.servers": history.cluster.bootstrap, "log_level": 0})
+    for name, secret in SECRETS.items():
+        history.insist(wire.create(name, 1, {"retention.ms": -1}))
+        for value in (os.urandom(500) + secret + os.urandom(500), os.urandom(1000)):
+            producer.produce(name, value)
+            producer.flush(30)
 
 
 def play(options: dict[str, str]) -> Findings:
@@ -222,6 +257,7 @@ def play(options: dict[str, str]) -> Findings:
     history = History(cluster, int(options["seed"]), int(options["age"]))
     faults, draw = Procedures(history, bucket, options, settings), random.Random(options["seed"])
     history.set_up(int(options["topics"]))
+    add_secrets(history)
     history.start()
     if history.age > 60:
         add_ballast(history)
@@ -234,7 +270,8 @@ def play(options: dict[str, str]) -> Findings:
     spawn(repeat, options["backups"] != "0" and faults.back_up, float(options["backups"]), threading.Event())
     faults.keep_moving(float(options["every"]))
     time.sleep(35)
-    faults.play(options["faults"], int(options["seconds"]))
+    for deck in options["faults"].split("/"):
+        faults.play(deck, int(options["seconds"]))
     editing.set()
     faults.moving = False
     for chore in chores:
