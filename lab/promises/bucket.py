@@ -89,7 +89,7 @@ class Proxy(BaseHTTPRequestHandler):
         while mood == "hangs" == self.bucket.mood:
             time.sleep(0.1)
         if mood == "acts late" and not reads:
-            threading.Timer(random.uniform(2, 25), self.forward, [body]).start()
+            threading.Timer(random.uniform(2, 25), until, [lambda: self.forward(body), 0]).start()
         if mood == "fails" or mood == "acts late" and not reads:
             status, headers, data = self.error(503, "SlowDown")
         elif mood == "forbids":

@@ -160,6 +160,22 @@ class History:
             if how == "delete":
                 self.add(self.random.choice((FOREVER, 140, FAMILY_RETENTION)))
 
+    def reads_through(self, name: str, patience: float) -> bool:
+        """Whether a reader gets from the topic's start to its present end."""
+        offset, end, gateway = 0, now() + patience, self.cluster.gateway.kafka
+        while True:
+            answer = wire.call(gateway, wire.fetch(name, 0, offset))
+            reached = answer["records"][-1][0] + 1 if answer.get("records") else offset
+            if answer["e"] == 0 and reached >= answer["end"]:
+                return True
+            if answer["e"] == 1:
+                reached = wire.call(gateway, wire.offset_at(name, -2)).get("o", 0)
+            if reached <= offset:
+                if now() > end:
+                    return False
+                time.sleep(0.5)
+            offset = max(offset, reached)
+
     def read_back(self, cluster: Cluster, t0: float) -> None:
         """Everything that was acknowledged before t0. All topics share one allowance of time for errors."""
         patience = 120.0

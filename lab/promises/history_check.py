@@ -57,6 +57,8 @@ class Model:
             for topic in self.topics.values():
                 topic.may_lack_before = max(topic.may_lack_before, event["at"] - self.limit(topic))
             self.age = event["seconds"]
+        elif kind == "may lack":
+            self.topics[event["t"]].may_lack_before = event["before"]
         elif kind == "went back":
             self.go_back(event["to"], event["at"])
         elif "t" in event and kind in ("send", "put", "edit", "edited"):
@@ -138,7 +140,8 @@ def check(record: list[Event]) -> Findings:
 
 def last_read(record: list[Event]) -> Event:
     """One of the final ones, of a topic that keeps everything."""
-    return next(event for event in reversed(record) if event["k"] == "read" and event["t"] == "whole" and len(event.get("records", [])) > 3)
+    return next(event for event in reversed(record) if event["k"] == "read" and event["t"] == "whole" and len(event.get("records", [])) > 3
+                and event["o"] == event["records"][0][0])
 
 
 def spoil(change: Callable[[Event], Event]) -> Callable[[list[Event]], object]:
@@ -147,7 +150,7 @@ def spoil(change: Callable[[Event], Event]) -> Callable[[list[Event]], object]:
 
 def lose_last(record: list[Event]) -> None:
     event = next(event for event in reversed(record) if event["k"] == "read back" and event["t"] == "whole")
-    event["offsets"] = event["offsets"][1:]
+    event["offsets"] = event["offsets"][:-1]
 
 
 PLANTS = {

@@ -19,8 +19,8 @@ from record import Findings, Log, judge
 from rig import Cluster, Host, need, now, sh, spawn, until
 
 # A slash in `faults` separates decks that are played one after the other.
-DEFAULTS = {"seconds": "0", "every": "3", "age": "5", "topics": "72", "backups": "6", "objects": "moody", "zones": "0", "later": "", "reclaim": "", "plant": "",
-            "faults": "kill,pause,cut,midmove,everything,roll,heirs,link,disk,drain,lose_objects,restore"}
+DEFAULTS = {"seconds": "0", "every": "3", "age": "5", "topics": "72", "backups": "6", "objects": "moody", "zones": "0", "later": "", "reclaim": "20",
+            "plant": "", "faults": "kill,pause,cut,midmove,everything,roll,heirs,link,disk,drain,lose_objects,restore"}
 SECRETS = {"deleted": os.urandom(32), "trimmed": os.urandom(32)}
 
 
@@ -88,6 +88,29 @@ class Procedures(Faults):
         for key, data in saved.items():
             if data:
                 self.bucket.ask("PUT", "/" + key, data)
+
+    def give_up_objects(self) -> None:
+        """Some ledgers' objects are lost for good. Topics that could still be read whole must stay whole, and the others must go on."""
+        history = self.history
+        with history.editing, self.weather:
+            keys = need(until(lambda: [key for key in self.bucket.objects() if "/fork-" not in key], 120, 2), "nothing was uploaded")
+            folders = sorted({os.path.dirname(key) for key in keys})
+            lost, then = self.random.sample(folders, len(folders) // 5 + 1), now()
+            self.note(f"lose {len(lost)} of {len(folders)} ledgers' objects for good")
+            for key in keys:
+                if os.path.dirname(key) in lost:
+                    self.bucket.ask("DELETE", "/" + key)
+            self.everything()
+            harmed = [name for name in history.living() if not history.reads_through(name, 0)]
+            for name in harmed:
+                history.log("may lack", t=name, before=then)
+                if history.model.topics[name].is_compacted:
+                    history.change(name, "delete")
+            self.note("give up the objects of", len(harmed), "topics")
+            need(until(lambda: self.cluster.cleave(f"table accept-lost-objects --config {self.cluster.nodes[0].config} --yes"), 60), "not accepted")
+            end = now() + 150
+            if stuck := [name for name in harmed if name in history.living() and not history.reads_through(name, end - now())]:
+                self.log("wrong", what="topics can't be read after their lost objects were given up", topics=stuck, problems=self.cluster.problems())
 
     def accept_what_is_asked(self) -> bool:
         if asked := re.search(r"cleave node accept-loss((?: \d+)+)", self.cluster.problems()):
@@ -203,19 +226,17 @@ class Procedures(Faults):
     def erase(self) -> None:
         """Deleted records' bytes must go within twice the reclaim age, and some time for rewriting, backups and a crowded machine."""
         with self.weather:
+            self.history.set_age(self.history.age, f"--reclaim-after {self.options['reclaim']}s")
             self.cluster.healthy(60)
             held = {name: need(self.holders_of(secret), "a secret isn't on the disks") for name, secret in SECRETS.items()}
             self.note("erase from", held)
             need(self.history.insist(wire.delete("deleted"), 3) and self.history.insist(wire.trim("trimmed", 1)), "nothing was deleted")
-            began, age = now(), float(self.options["reclaim"] or self.history.age)
+            began, age = now(), int(self.options["reclaim"])
             if not until(lambda: not any(map(self.holders_of, SECRETS.values())), 2 * age + 60, 5):
                 left = {name: self.holders_of(secret) for name, secret in SECRETS.items()}
                 self.cluster.cleave("retention show")
                 self.log("wrong", what="deleted records outlast twice the reclaim age", left=left, problems=self.cluster.problems())
             self.note(f"erasure was awaited for {now() - began:.0f} s")
-
-    def set_reclaim_age(self) -> None:
-        self.history.set_age(self.history.age, f"--reclaim-after {self.options['reclaim']}s")
 
     def other_age(self) -> None:
         age = self.history.age * self.random.choice((1, 2, 4))
@@ -245,11 +266,9 @@ def add_secrets(history: History) -> None:
 
 def play(options: dict[str, str]) -> Findings:
     bucket, settings = Bucket(), "repair.delay=10s"
-    flags = "-Dcleave.packs=true"
     if options["objects"] != "none":
         bucket.start()
-        flags += f" -Dcleave.objects.url={bucket.url} -Dcleave.objects.credentials={bucket.credentials}"
-    os.environ["JAVA_TOOL_OPTIONS"] = flags
+        settings += f"\nobjects.url={bucket.url}\nobjects.credentials={bucket.credentials}"
     cluster = Cluster(options["checkout"], Log("rig"), 5, settings, int(options["zones"]))
     for node in cluster.nodes if "full" in options["faults"] else []:
         sh(f"mount -t tmpfs -o size=2500m t {node.dir}")
@@ -283,14 +302,14 @@ def play(options: dict[str, str]) -> Findings:
     faults.everything()
     history.read_back(cluster, now())
     cluster.expect_health("the last restart")
-    cluster.cleave("retention show")
 
     def stored() -> list[int]:
         objects = bucket.objects() if options["objects"] != "none" else {}
         return [sum(size_of(packs_of(node)) for node in cluster.nodes), sum(size for key, size in objects.items() if "/fork-" not in key)]
     before = stored()
     history.delete_all(cluster)
-    if not until(lambda: all(left <= most / 10 for left, most in zip(stored(), before)), 120, 3):
+    allowed = max(120, 2 * cluster.api("retention")["reclaim_age_ms"] / 1000 + 60)
+    if not until(lambda: all(left <= most / 10 for left, most in zip(stored(), before)), allowed, 3):
         cluster.log("wrong", what="the bytes of deleted topics stay", before=before, after=stored(), problems=cluster.problems())
     if any(b"not-for-the-logs" in file.read_bytes() for file in Path().glob("*.log")):
         cluster.log("wrong", what="the bucket's secret is in a log")
