@@ -11,7 +11,7 @@ import traceback
 from record import Log
 from rig import make_bridge
 
-MODULES = {"history": "procedures", "clients": "clients", "logins": "logins"}
+MODULES = {"history": "procedures", "clients": "clients", "logins": "logins", "members": "members"}
 LIMIT_SECONDS = 1500
 
 
