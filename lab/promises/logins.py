@@ -19,6 +19,7 @@ from rig import Cluster, need, now, sh, until
 
 DEFAULTS = {"every": "1.5", "token_seconds": "20", "faults": "kill,roll,pause,everything"}
 WAYS = ("oauth", "scram", "certificate")
+NOT_CONTROLLER = 41
 Login = wire.Connection | str | None
 
 
@@ -129,7 +130,7 @@ class Probes:
         for via, login in self.show(what, "in", **credentials).items():
             if isinstance(login, wire.Connection):
                 listed, errors = login.call(wire.topics())["names"], [login.call(ask)["e"] for ask in (wire.fetch("other", 0, 0), wire.delete("other"))]
-                if errors != [29, 29] or "other" in listed or not listed:
+                if errors not in ([29, 29], [29, NOT_CONTROLLER]) or "other" in listed or not listed:
                     self.cluster.log("wrong", what="a login hasn't just its scope", by=what, via=via, errors=errors, listed=listed)
 
 
@@ -231,6 +232,9 @@ def play(options: dict[str, str]) -> Findings:
     if not until(lambda: len(recorded("done")) == len(names), 150, 2):
         cluster.log("wrong", what="a producer never finished", finished=[done["who"] for done in recorded("done")])
     until(lambda: {f"{put['who']}:{put['n']}" for put in recorded("put") if "why" not in put} <= {seen["v"] for seen in recorded("seen")}, 100, 3)
+    root = until(lambda: log_in(cluster.gateway.kafka, password=secret), 40)
+    if not isinstance(root, wire.Connection) or "other" not in root.call(wire.topics())["names"]:
+        cluster.log("wrong", what="a topic outside the logins' scope is gone")
     files = [*Path().glob("*.log"), *Path().glob("v/*/audit/*")]
     texts = "".join(file.read_text(errors="replace") for file in files) + json.dumps([cluster.api("tokens"), cluster.api("history")])
     secrets = [token.split(".")[2] for token in provider.minted] + [secret, cluster.token, Path("reports.token").read_text().strip()]
