@@ -1,5 +1,6 @@
 package io.cleave.lab.cluster;
 
+import io.cleave.core.coordinator.state.CoordinatorSettings;
 import io.cleave.server.config.Setting;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,7 +19,7 @@ import java.util.stream.Collectors;
  * fewer, they are tuned to be small and to write less often. A fleet's small machines lie in between.
  * CLEAVE_SERVER_OPTS adds JVM options to every process, CLEAVE_NODE_OPTS to nodes only, and CLEAVE_GATEWAY_OPTS to gateways.
  */
-record Sizing(int nodes, int cores, boolean inFleet) {
+record Sizing(int nodes, int cores, boolean inFleet, int hosts) {
     private static final String COMMON = "-XX:+ExitOnOutOfMemoryError -XX:-UsePerfData -Djava.net.preferIPv4Stack=true";
 
     /** The release's {@code jvm.options}, which gives the reasons. */
@@ -39,11 +40,11 @@ record Sizing(int nodes, int cores, boolean inFleet) {
             "-XX:+UseSerialGC -Xms128m -Xmn32m -Xmx2g -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=4";
 
     static Sizing ofThisMachine(int nodes) {
-        return new Sizing(nodes, Runtime.getRuntime().availableProcessors(), false);
+        return new Sizing(nodes, Runtime.getRuntime().availableProcessors(), false, 1);
     }
 
-    static Sizing ofThisPart(int nodes) {
-        return new Sizing(nodes, Runtime.getRuntime().availableProcessors(), true);
+    static Sizing ofThisPart(int nodes, int hosts) {
+        return new Sizing(nodes, Runtime.getRuntime().availableProcessors(), true, hosts);
     }
 
     private boolean isCrowded() {
@@ -57,7 +58,10 @@ record Sizing(int nodes, int cores, boolean inFleet) {
     /** CPU follows log entries rather than appends, so crowded nodes batch for longer, up to 40 ms. */
     Map<Setting, String> settings() {
         if (isSnug()) {
-            return Map.of(Setting.LOG_LINGER, 20 * nodes / cores + "ms");
+            // On so many machines, one node of each owns its partitions, and has the cores to itself.
+            return hosts >= CoordinatorSettings.USUAL_LEAST_OWNERS
+                    ? Map.of()
+                    : Map.of(Setting.LOG_LINGER, 20 * nodes / cores + "ms");
         }
         if (!isCrowded()) {
             return Map.of();

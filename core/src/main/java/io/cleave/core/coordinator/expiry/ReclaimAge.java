@@ -11,7 +11,6 @@ import java.time.Duration;
  */
 final class ReclaimAge {
     private static final Duration SHORTEST_AT_MOST = Duration.ofHours(1);
-    private static final Duration SHORTEST_AT_LEAST = Duration.ofSeconds(20);
     private static final int SHORTEST_IN_RETENTION = 32;
 
     /** The age changes only when it is wrong by this much, since every change costs a sweep. */
@@ -20,11 +19,14 @@ final class ReclaimAge {
     /** Less than a bookie's file on each disk isn't worth reclaiming early. */
     private static final long NEGLIGIBLE_BYTES_PER_DISK = (256 << 20) / OwnerReports.COPIES;
 
+    /** So much copying for each disk is no burden, however quiet the writers are. */
+    private static final double NEGLIGIBLE_BYTES_PER_MS = 256;
+
     /** A topic is worth this much copying however little it holds. */
     private static final long BYTES_PER_TOPIC = 4 << 10;
 
     /** With headers, and the time for which a pack outlasts its records. */
-    private static final double BYTES_PER_PACKED_BYTE = 1.5;
+    static final double BYTES_PER_PACKED_BYTE = 1.5;
 
     /** Of the whole cluster, with each byte counted once. */
     record Usage(double storedBytes, double liveBytes, long topics, int disks, double appendedBytesPerMs) {}
@@ -33,7 +35,7 @@ final class ReclaimAge {
 
     static long shortestMs(Retention retention) {
         return Math.max(
-                SHORTEST_AT_LEAST.toMillis(),
+                Retention.SHORTEST_EARLY_AGE.toMillis(),
                 Math.min(SHORTEST_AT_MOST.toMillis(), retention.ageMs() / SHORTEST_IN_RETENTION));
     }
 
@@ -63,22 +65,28 @@ final class ReclaimAge {
     }
 
     /**
-     * The same where owners write packs. A record is then copied once or twice whatever the age, so the shortest is best. But a kept
-     * topic takes more memory, so it waits until there is something to gain.
+     * The same where every topic may be packed. A record is then copied once or twice whatever the age, so the shortest is best. But a
+     * kept topic takes more memory, so it waits until there is something to gain.
      *
+     * @param hasRoom whether the nodes' memory and disks allow it to begin
      * @param areUploaded whether packs leave the disks, which is a gain even if the logs have no dead bytes
+     * @param leftOutBytes of compacted topics, which are still copied once in each age
      */
-    static long chooseWithPacks(Table table, Usage usage, boolean hasMemory, boolean areUploaded) {
+    static long chooseWithPacks(Table table, Usage usage, boolean hasRoom, boolean areUploaded, long leftOutBytes) {
         Retention retention = table.retention();
         Retention ofLogs = retention.ofLogs(0);
-        long shortestMs = shortestMs(ofLogs);
-        if (retention.limitsSize() || TOLERANCE * shortestMs > ofLogs.ageMs()) {
-            return 0;
+        double copiedPerMs = Math.max(usage.appendedBytesPerMs(), Math.max(1, usage.disks()) * NEGLIGIBLE_BYTES_PER_MS);
+        long bestMs = (long) Math.max(shortestMs(ofLogs), leftOutBytes / copiedPerMs);
+        long presentMs = table.rounds().earlyAgeMs();
+        if (presentMs == 0) {
+            double packedBytes = areUploaded ? 0 : BYTES_PER_PACKED_BYTE * usage.liveBytes();
+            boolean gains = usage.storedBytes() > packedBytes + usage.disks() * NEGLIGIBLE_BYTES_PER_DISK;
+            return gains && bestMs <= ofLogs.ageMs() / 2 && (hasRoom || retention.keepsEveryTopic(0)) ? bestMs : 0;
         }
-        double packedBytes = areUploaded ? 0 : BYTES_PER_PACKED_BYTE * usage.liveBytes();
-        boolean gains = usage.storedBytes() > packedBytes + usage.disks() * NEGLIGIBLE_BYTES_PER_DISK;
-        return table.rounds().earlyAgeMs() > 0 || (gains && (hasMemory || retention.keepsEveryTopic(0)))
-                ? shortestMs
-                : 0;
+        if (bestMs >= TOLERANCE * presentMs || presentMs < shortestMs(ofLogs)) {
+            long longerMs = Math.max(shortestMs(ofLogs), Math.min(bestMs, TOLERANCE * presentMs));
+            return longerMs >= ofLogs.ageMs() ? 0 : longerMs;
+        }
+        return 2 * bestMs <= presentMs ? bestMs : presentMs;
     }
 }

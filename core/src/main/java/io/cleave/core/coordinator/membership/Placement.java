@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -43,6 +44,8 @@ public final class Placement {
 
     private static final double WEIGHT_OF_NOISE = 0.5;
 
+    private static final int TIMES_THE_MEAN_TO_STAND_OUT = 3;
+
     /** For about so long after a node has joined, its JVM is still compiling. */
     private static final long COLD_MS = 30_000;
 
@@ -58,6 +61,7 @@ public final class Placement {
     private final PartitionLoads loads;
     private final TableIndex index;
     private final List<Member> fit;
+    private final Spares spares;
 
     /** Added up when it is first asked for, since a node that gets its own partitions back is compared with nobody. */
     private final Map<Incarnation, Burden> burdens = new HashMap<>();
@@ -66,6 +70,7 @@ public final class Placement {
         this.failureDetector = failureDetector;
         this.loads = loads;
         this.index = index;
+        spares = new Spares(index, failureDetector, loads.totalRate());
         fit = index.table().members().stream()
                 .filter(member -> failureDetector.isFit(member.incarnation()))
                 .toList();
@@ -159,17 +164,35 @@ public final class Placement {
     }
 
     /**
-     * Where a child should go. A machine that has none of its siblings is worth up to half the child's own weight,
+     * Where a child should go. A machine that has none of its siblings, and no other such load, is worth up to half the child's own weight,
      * since nodes on one machine share its disks and its network. So is sparing a follower, which would have to be replaced.
      * An idle machine is worth as much again, against one with no CPU to spare: a destination takes on thousands of appends a
      * second at once, and they wait whenever its threads wait for a core. A node whose code has been compiled is worth the child's whole weight.
      * One that causes waits is chosen only if each other node carries about twice that weight more.
      */
     public Optional<Member> destination(Member source, List<Member> siblings, double weight, long bytes) {
-        Set<String> taken = Stream.concat(Stream.of(source), siblings.stream())
+        return destination(source, siblings, weight, bytes, member -> true);
+    }
+
+    /** The same, for a load that may still grow, so that its weight says little. No node gets two children while a quick one has none. */
+    public Optional<Member> destinationApart(Member source, List<Member> siblings, double weight, long bytes) {
+        return destination(source, siblings, weight, bytes, member -> !siblings.contains(member) && !isSlow(member))
+                .or(() -> destination(source, siblings, weight, bytes));
+    }
+
+    private Optional<Member> destination(
+            Member source, List<Member> siblings, double weight, long bytes, Predicate<Member> among) {
+        double standsOut = Math.max(
+                weight / 2,
+                TIMES_THE_MEAN_TO_STAND_OUT
+                        * fit.stream().mapToDouble(this::weightOf).average().orElse(0));
+        Set<String> taken = Stream.of(
+                        Stream.of(source), siblings.stream(), fit.stream().filter(node -> weightOf(node) > standsOut))
+                .flatMap(members -> members)
                 .map(member -> member.info().machine())
                 .collect(Collectors.toSet());
         Optional<Member> chosen = destinationsWithRoom(source, bytes)
+                .filter(among)
                 .min(Comparator.comparingDouble(member -> weightOf(member)
                         + weight
                                 / 2
@@ -206,6 +229,10 @@ public final class Placement {
         return !failureDetector.followedBy(member.incarnation()).equals(Incarnation.NONE);
     }
 
+    public boolean isSpare(Member member) {
+        return spares.contains(member.id());
+    }
+
     /** Whether it causes waits at present. */
     public boolean isSlow(Member member) {
         return failureDetector.slowNodes.isSlow(member.id());
@@ -230,7 +257,7 @@ public final class Placement {
 
     /** It is about 1 for a node that is slow now, and also tells those apart that never are. */
     double riskOf(Member member) {
-        double noise = failureDetector.slowNodes.noiseOf(member.info().machine());
+        double noise = failureDetector.slowNodes.likelyNoiseOf(member.info().machine());
         double quietest = failureDetector.slowNodes.leastNoise();
         return slownessOf(member) + WEIGHT_OF_NOISE * Math.max(0, noise - quietest);
     }
@@ -271,6 +298,7 @@ public final class Placement {
     private Burden burdenOf(Incarnation node) {
         return burdens.computeIfAbsent(node, absent -> {
             Burden burden = new Burden();
+            burden.weight = spares.contains(node.node()) ? Spares.NOTIONAL_LOAD : 0;
             index.ownedBy(node).forEach(partition -> add(burden, partition));
             return burden;
         });

@@ -19,6 +19,7 @@ import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
+import io.cleave.core.table.Policy;
 import io.cleave.core.table.Split;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -131,9 +132,11 @@ public final class SplitPlanner {
                 .sorted(Comparator.comparingDouble((Slice each) -> each.load().total())
                         .reversed())
                 .toList()) {
+            Member source = index.memberOf(parent.owner());
             Member member = followerFor(piece, chosen)
-                    .or(() -> placement.destination(
-                            index.memberOf(parent.owner()), chosen, weightOf(piece), heapBytesOf(piece)))
+                    .or(() -> request.terms().requestedBy().equals(Policy.NAME) && !chosen.isEmpty()
+                            ? placement.destinationApart(source, chosen, weightOf(piece), heapBytesOf(piece))
+                            : placement.destination(source, chosen, weightOf(piece), heapBytesOf(piece)))
                     .orElseThrow(() -> noDestination(piece));
             chosen.add(member);
             destinations.put(piece, member.incarnation());

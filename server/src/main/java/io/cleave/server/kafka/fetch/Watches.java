@@ -3,8 +3,13 @@ package io.cleave.server.kafka.fetch;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicStateResult;
-import java.util.HashSet;
+import io.cleave.server.util.AllowedCores;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,47 +23,76 @@ public final class Watches implements Broker.Watcher {
     /** For each so many sessions the beats come more often, so that no delivery waits behind a crowd of empty answers. */
     private static final int SESSIONS_PER_BEAT = 64;
 
+    /** For the {@link RecentBatches}: some seconds of as many appends as one thread can deliver to a few hundred readers. */
+    private static final long RECENT_BYTES =
+            Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 64);
+
+    final RecentBatches recent = new RecentBatches(RECENT_BYTES);
     private final CursorsByHash looking = new CursorsByHash();
     private final CursorsByHash live = new CursorsByHash();
 
     private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
+    private final Map<EventExecutor, LiveTurns> turns = new ConcurrentHashMap<>();
     private final AtomicInteger cursors = new AtomicInteger();
+
+    /** Only for the node's thread. */
+    private final List<Runnable> afterwards = new ArrayList<>();
 
     @Override
     public boolean changed(long hash) {
-        looking.tell(hash, cursor -> {
-            cursor.signal();
-            cursor.session().wake();
-        });
-        return live.hasAny(hash);
+        TopicReaders readers = looking.of(hash);
+        if (readers != null) {
+            readers.changed();
+            looking.tell(readers, afterwards);
+            runAfterwards();
+        }
+        return live.of(hash) != null;
+    }
+
+    /** A topic's only reader would just have them copied once more. */
+    @Override
+    public void appended(Topic topic, long offset, Append stored) {
+        long hash = topic.hash();
+        if (cursors.get() > 0 && (live.hasSeveral(hash) || looking.hasSeveral(hash))) {
+            recent.add(hash, topic.ref().life(), offset, stored.records(), stored.batch(), System.nanoTime());
+        }
     }
 
     /** Wakes nobody until all is shown, so that one response carries the whole entry. */
     @Override
     public void durable(Map<PartitionRef, TopicStateResult> topics) {
-        Set<Session> concerned = new HashSet<>();
-        topics.forEach((found, result) -> {
-            live.tell(found.hash(), cursor -> {
-                if (cursor.partition().matches(found.topic(), found.index(), found.life())) {
-                    cursor.show(result);
-                    concerned.add(cursor.session());
-                }
-            });
+        topics.forEach((topic, result) -> {
+            TopicReaders readers = live.of(topic.hash());
+            if (readers != null) {
+                readers.show(topic, result);
+                live.tell(readers, afterwards);
+            }
         });
-        concerned.forEach(Session::wake);
+        runAfterwards();
+    }
+
+    private void runAfterwards() {
+        if (!afterwards.isEmpty()) {
+            Runnable[] tasks = afterwards.toArray(Runnable[]::new);
+            afterwards.clear();
+            for (Runnable task : tasks) {
+                task.run();
+            }
+        }
     }
 
     @Override
     public void left(HashRange range) {
+        recent.forget(range);
         for (Session session : sessions) {
             session.left(range);
         }
     }
 
     /** A poll calls it before it asks what has changed. */
-    void finishDismissals() {
-        looking.finishDismissals();
-        live.finishDismissals();
+    void finishTelling() {
+        looking.finishTelling();
+        live.finishTelling();
     }
 
     /**
@@ -68,6 +102,17 @@ public final class Watches implements Broker.Watcher {
     long alignedWait(long fromNanos, long waitNanos) {
         long beat = BEAT_NANOS / (1 + sessions.size() / SESSIONS_PER_BEAT);
         return waitNanos < 4 * beat ? waitNanos : waitNanos - Math.floorMod(fromNanos + waitNanos, beat);
+    }
+
+    LiveTurns turnsOn(EventExecutor thread) {
+        return turns.computeIfAbsent(thread, first -> {
+            AllowedCores cores = new AllowedCores();
+            return new LiveTurns(thread, System::nanoTime, now -> (double) turns.size() / cores.at(now));
+        });
+    }
+
+    int sessions() {
+        return sessions.size();
     }
 
     int cursors() {
@@ -84,11 +129,6 @@ public final class Watches implements Broker.Watcher {
 
     void add(SessionCursor cursor) {
         cursors.incrementAndGet();
-        watchersLike(cursor).add(cursor);
-    }
-
-    /** For one that was dismissed. */
-    void addAgain(SessionCursor cursor) {
         watchersLike(cursor).add(cursor);
     }
 

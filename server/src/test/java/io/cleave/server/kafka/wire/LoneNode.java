@@ -44,13 +44,14 @@ import io.cleave.server.kafka.common.DestinationHints;
 import io.cleave.server.kafka.common.KafkaBatchFormat;
 import io.cleave.server.kafka.common.RingUpdates;
 import io.cleave.server.kafka.common.TopicDirectory;
+import io.cleave.server.kafka.common.WholeCopies;
 import io.cleave.server.kafka.fetch.FetchApi;
 import io.cleave.server.kafka.fetch.Fetcher;
 import io.cleave.server.kafka.fetch.LowWatermarks;
 import io.cleave.server.kafka.fetch.Watches;
-import io.cleave.server.kafka.group.FindCoordinatorApi;
 import io.cleave.server.kafka.group.GroupApis;
 import io.cleave.server.kafka.group.GroupRelay;
+import io.cleave.server.kafka.group.OwnerlessGroups;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.kafka.moves.Farewell;
@@ -112,11 +113,19 @@ final class LoneNode implements ConnectionHandler, Clock {
     /** How often fetches have asked the node about topics. */
     int looks;
 
+    /** How often fetches have turned to the log. */
+    int logReads;
+
     /** Whether fetches are told that a write has only just become durable. */
     boolean isAlwaysWriting;
 
+    Table tableOfGroups = TABLE;
+
     private Table tableOfLists = TABLE;
     private final EventExecutor thread = channel.eventLoop();
+    private final OwnerlessGroups coordinators = new OwnerlessGroups(() -> tableOfGroups, task -> {
+        var unused = thread.schedule(task, 100, TimeUnit.MILLISECONDS);
+    });
     final Senders senders = new Senders();
     private final Sender sender = senders.connected();
     private final MemoryLogs logs = new MemoryLogs();
@@ -157,12 +166,23 @@ final class LoneNode implements ConnectionHandler, Clock {
         node.tableChanged(TABLE);
         directory = new TopicDirectory(0, node, this::loopBack, () -> TABLE, thread);
         lists = new TopicListApi(
-                INFO, () -> tableOfLists, lister, directory, budgets.responses(), Limits.SMALL, 1000, thread);
+                INFO,
+                () -> tableOfLists,
+                lister,
+                directory,
+                budgets.responses(),
+                new WholeCopies(),
+                Limits.SMALL,
+                1000,
+                thread);
         fetcher = new Fetcher(
                 new FetchApi(
                         asItsThreadShowsIt(),
                         new TopicAuthorizer(directory),
-                        logs,
+                        Reflection.newProxy(LogReader.class, (proxy, method, arguments) -> {
+                            logReads++;
+                            return method.invoke(logs, arguments);
+                        }),
                         new LowWatermarks(logs),
                         watches,
                         ringUpdates,
@@ -314,7 +334,8 @@ final class LoneNode implements ConnectionHandler, Clock {
                                 lists,
                                 ringUpdates,
                                 new RingWaits(Duration.ZERO),
-                                budgets.responses())
+                                budgets.responses(),
+                                new WholeCopies())
                         .handle(
                                 request,
                                 new LateRequestGuard(new PauseDetector(System.nanoTime())),
@@ -334,7 +355,7 @@ final class LoneNode implements ConnectionHandler, Clock {
             case DESCRIBE_CLUSTER -> request.on(thread, () -> admin().describeCluster(request));
             case DESCRIBE_LOG_DIRS -> request.on(thread, () -> admin().describeLogDirs(request, thread));
             case INIT_PRODUCER_ID -> CoordinatorApis.initProducerId(request);
-            case FIND_COORDINATOR -> FindCoordinatorApi.handleAtNode(request, TABLE);
+            case FIND_COORDINATOR -> coordinators.findCoordinator(request);
             default -> groups.accept(request);
         }
     }
