@@ -57,6 +57,21 @@ class Loads(Faults):
         time.sleep(40)
         host.send(signal.SIGCONT)
 
+    def hiccups(self) -> None:
+        """Freezes of about the time after which a node's clients are turned away. It may then be killed frozen. Either way it must take clients again."""
+        host = self.victim("hiccups", self.random.choice(self.cluster.nodes))
+        for _ in range(6):
+            host.send(signal.SIGCONT)
+            time.sleep(self.random.choice((0.01, 0.3, 2)))
+            host.send(signal.SIGSTOP)
+            time.sleep(self.random.uniform(1, 3.5))
+        if self.random.randrange(2):
+            host.stop()
+            host.start()
+        host.send(signal.SIGCONT)
+        if not until(lambda: all(wire.leader(host.kafka, WATCHED, 0) for _ in range(20)), 90):
+            self.log("wrong", what="a node takes no clients after a freeze", host=host.name)
+
     def move_store(self) -> None:
         """To another root, by a backup and a restore, which loses nothing."""
         cluster, config = self.cluster, self.cluster.nodes[0].config
@@ -93,6 +108,7 @@ def start_programs(checkout: str, servers: str, options: dict[str, str], bootstr
     lines = {kind: [*programs.get(kind, [*python, kind]), servers, ",".join(READS[kind]), ",".join(who for who in PRODUCERS if who.startswith(kind))]
              for kind in KINDS}
     lines["flood"] = [*java, "Flood", bootstrap, options["topics"]]
+    lines["crowd"] = [*java, "Crowd", bootstrap]
     lines["watchers"] = [*python, "watchers", servers, WATCHED, ",".join(f"watcher{i}" for i in range(int(options["watchers"])))]
     env = os.environ | {"NODE_PATH": str(HERE / "../../interop/kafkajs/node_modules"), "KAFKAJS_NO_PARTITIONER_WARNING": "1"}
     return {kind: subprocess.Popen(line, stdin=subprocess.PIPE, stdout=open(kind + ".out", "w"), stderr=subprocess.STDOUT, env=env)
@@ -153,7 +169,7 @@ def play(options: dict[str, str]) -> Findings:
     faults.moving = False
     cluster.expect_health("the faults")
     os.remove("write")
-    if not until(lambda: len(recorded("done")) > len(PRODUCERS), 150, 3):
+    if not until(lambda: len(recorded("done")) == len([*PRODUCERS, "flood", "crowd"]), 150, 3):
         log("wrong", what="a producer never finished", finished=[done["who"] for done in recorded("done")])
     until(lambda: has_caught_up(cluster), 120, 5)
     log("end")

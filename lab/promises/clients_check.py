@@ -114,6 +114,8 @@ def check(record: list[Event]) -> Findings:
     check_watchers(kinds, logs[WATCHED, 0], found)
     for event in kinds["flood fault"] + [topic for topic in kinds["flooded"] if not topic["acked"] == topic["read"] == topic["end"]]:
         found["Cleave's client: failed, lost or misplaced"].append(event)
+    for event in kinds["crowd fault"] + [reader for reader in kinds["followed"] if not reader["to"] == reader["end"] == reader["known"]]:
+        found["one of a crowd of readers got a wrong record, or not all"].append(event)
     return found
 
 
@@ -125,7 +127,8 @@ def summarize(record: list[Event]) -> None:
         flaws = ", ".join(f"{len(cases)} {flaw}" for flaw, cases in flaws_of(who, kinds, logs).items())
         print(f"{who:19} {len(waits):6} sent, waits p50 {waits[len(waits) // 2]:.3f} s and at most {waits[-1]:.1f} s  {flaws}")
     print("joins:", dict(Counter(event["who"] for event in kinds["join"])), "errors:", dict(Counter(event["who"] for event in kinds["error"])))
-    print(len(kinds["watched"]), "live reads;", sum(topic["acked"] for topic in kinds["flooded"]), "appends of Cleave's client")
+    print(len(kinds["watched"]), "live reads;", sum(topic["acked"] for topic in kinds["flooded"]), "appends of Cleave's client;",
+          sum(reader["to"] for reader in kinds["followed"]), "records read by the crowd")
 
 
 def spoil(kind: str, change: Callable[[Event], Event], **fields: object) -> Callable[[list[Event]], object]:
@@ -156,4 +159,5 @@ PLANTS = {f"{who}: lost": spoil("final", drop_first, t=home_of(who, 1)[0], p=hom
     "a live reader got a record that isn't in the log": spoil("watched", lambda read: {"records": [[read["o"], "other"]]}),
     "a live reader got a stale end": spoil("watched", lambda read: {"records": [], "end": read["o"], "t0": read["at"] + 10}),
     "Cleave's client: failed, lost or misplaced": spoil("flooded", lambda topic: {"read": topic["read"] - 1}),
+    "one of a crowd of readers got a wrong record, or not all": spoil("followed", lambda reader: {"to": reader["to"] - 1}),
 }
