@@ -191,10 +191,12 @@ class Faults:
     def one_of(self, *names: str) -> None:
         getattr(self, self.random.choice(names))()
 
-    def play(self, deck: str, seconds: float) -> None:
-        """Plays all of them in a random order, and further ones until the time is up."""
-        end, names = now() + seconds, deck.split(",")
-        hand = self.random.sample(names, len(names))
+    def play(self, decks: str, seconds: float) -> None:
+        """Slashes separate decks, which are played in turn, and each in a random order. Then the last goes on until the time is up."""
+        end, hand = now() + seconds, list[str]()
+        for deck in decks.split("/"):
+            names = deck.split(",")
+            hand = self.random.sample(names, len(names)) + hand
         while hand or now() < end:
             self.one_of(*[hand.pop()] if hand else names)
             self.cluster.heal()

@@ -18,7 +18,6 @@ from history_check import FOREVER
 from record import Findings, Log, judge
 from rig import Cluster, Host, need, now, sh, spawn, until
 
-# A slash in `faults` separates decks that are played one after the other.
 DEFAULTS = {"seconds": "0", "every": "3", "age": "5", "topics": "72", "backups": "6", "objects": "moody", "zones": "0", "later": "", "reclaim": "20",
             "plant": "", "faults": "kill,pause,cut,midmove,everything,roll,heirs,link,disk,drain,lose_objects,restore"}
 SECRETS = {"deleted": os.urandom(32), "trimmed": os.urandom(32)}
@@ -289,8 +288,7 @@ def play(options: dict[str, str]) -> Findings:
     spawn(repeat, options["backups"] != "0" and faults.back_up, float(options["backups"]), threading.Event())
     faults.keep_moving(float(options["every"]))
     time.sleep(35)
-    for deck in options["faults"].split("/"):
-        faults.play(deck, int(options["seconds"]))
+    faults.play(options["faults"], int(options["seconds"]))
     editing.set()
     faults.moving = False
     for chore in chores:
