@@ -566,6 +566,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [After an outage of over 20 s, a gateway stored a plain producer's later batches first](bugs/gateway-reorders-in-outage.md) | fixed |
 | [A gateway led kafka-python to another cluster](bugs/tier-leads-to-other-cluster.md) | fixed |
 | [A gateway that was cut off from the nodes kept its clients](bugs/cut-gateway-keeps-clients.md) | fixed |
+| [A former owner passed a batch with a gap on for ever](bugs/passed-batch-repeats-for-ever.md) | fixed |
 | [A gateway rejected the id that it had shown a client](bugs/gateway-rejects-its-own-id.md) | fixed |
 | [After a node's restart, aiokafka never read its partitions again](bugs/aiokafka-stays-at-stand-in.md) | fixed |
 | [During an upgrade from af9bb1b, a gateway could replace Sarama's commit with no offset](bugs/told-ends-replace-a-commit.md) | fixed |

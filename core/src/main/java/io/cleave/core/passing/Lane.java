@@ -163,18 +163,20 @@ public final class Lane {
         Place place = node.places().of(batch.append().hash());
         boolean hasMoved =
                 place.isPassedOn() || (place.isMine() && place.partition().epoch() > batch.request.ring());
-        if ((result.outcome() == Outcome.NOT_OWNER && hasMoved) || mayHaveOvertaken(batch, result, place)) {
+        if ((result.outcome() == Outcome.NOT_OWNER && hasMoved) || mayHaveOvertaken(batch, result)) {
             enqueue(batch);
         } else {
             batch.finish(result);
         }
     }
 
-    private static boolean mayHaveOvertaken(Batch batch, Appended result, Place place) {
+    /** It goes by the same former owners as {@link ChangeOvers#mustHold}, or the batch would be repeated for ever without being held. */
+    private boolean mayHaveOvertaken(Batch batch, Appended result) {
         boolean isGap = (result.outcome() == Outcome.OUT_OF_SEQUENCE && !result.overlaps())
                 || result.outcome() == Outcome.FIRST_BATCH_MISSING;
-        batch.followsAGap =
-                isGap && !batch.hasAwaitedFormers && !place.formers().isEmpty();
+        batch.followsAGap = isGap
+                && !batch.hasAwaitedFormers
+                && !batch.cameTo(node.places()).formers().isEmpty();
         return batch.followsAGap;
     }
 
@@ -370,7 +372,7 @@ public final class Lane {
             Appended result = results.get(i);
             isInDoubt |= result.outcome() == Outcome.UNKNOWN;
             isRefused |= result.outcome() == Outcome.NOT_OWNER;
-            if (result.outcome() == Outcome.NOT_OWNER || mayHaveOvertaken(batches.get(i), result, place)) {
+            if (result.outcome() == Outcome.NOT_OWNER || mayHaveOvertaken(batches.get(i), result)) {
                 line.waiting.add(batches.get(i));
             } else {
                 batches.get(i).finish(result);
