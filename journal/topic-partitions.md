@@ -105,7 +105,27 @@ and the ranges are dealt out in turn, so the two periods resonate.
 | Deal the ranges out at random. | The busiest node would still have about 54% and 48%. |
 | Deal each node one stretch of neighbours. | Golden steps are even over any stretch. In 100 topics of twelve partitions, every node led three to five. |
 
-The last is [a patch](patches/deal-stretches.patch) that hasn't been applied. It changes who owns what in every test whose cluster has more ranges than nodes. The patch mends the coordinator's seven tests that noticed, but the simulations and the tests with
-real processes weren't run on it. `LargeRestartTest` failed once with it, for too much work, and passed the next time. The cause wasn't found.
+What counts is how many *companions* a partition has: how many others of a topic of twelve share its node. That depends only on the ring's owners, so `Crowding` works it out exactly.
 
-Existing clusters keep their ring. Where the crowding matters, the rebalancer mends it: `EvenLoadTest` puts all the load on one topic of six partitions, and within six minutes the nodes are even, after at most four moves.
+| nodes | ranges | dealt in turn | in stretches | at random |
+| ---: | ---: | ---: | ---: | ---: |
+| 3 | 64 | 6.2 | 3.1 | 3.7 |
+| 4 | 64 | 2.4 | 2.1 | 2.8 |
+| 5 | 64 | 3.7 | 1.6 | 2.2 |
+| 6 | 24 | 1.6 | 1.2 | 1.8 |
+| 9 | 96 | 1.9 | 0.6 | 1.2 |
+| 400 | 4,096 | 0.00 | 0.00 | 0.03 |
+
+A new ring is dealt in stretches where dealing in turn would be worse than chance. Always dealing stretches was tried first. It gains little on the other rings, and changed who owns what in every test and workload, whose earlier figures would no longer compare.
+
+**Existing rings** are mended by ordinary moves, so no record or stored format changes. Moving towards fixed stretches was rejected by reasoning: every new node, pin or hot range would call for another plan.
+`TopicSpreader` instead gives one range at a time to the node where it has the fewest companions, if the load and the counts stay even. On the scripted cluster, with 64 ranges that had been dealt in turn:
+
+| nodes | moves | the busiest node's share of six partitions, before | after | of twelve, after |
+| ---: | ---: | ---: | ---: | ---: |
+| 3 | 63 | 75% | 47% | 40% |
+| 5 | 63 | not noted | 34% | 28% |
+| 6 | 39 | 45% | 33% | 26% |
+
+That is a little worse than stretches. With a least gain of 0.25 companions for each move instead of 0.1, five nodes stopped at 38%.
+The coordinator doesn't know whether any topic has several partitions, so a cluster without one makes these moves too, once.

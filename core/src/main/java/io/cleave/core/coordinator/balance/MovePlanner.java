@@ -107,6 +107,19 @@ final class MovePlanner {
                         .max(Comparator.comparing(this::bringsHome)));
     }
 
+    /** Those that leave both nodes within one partition of their share, and the destination within its share of the load. */
+    Stream<Move> harmless(Partition partition, int share, Predicate<Member> mayTake) {
+        Member from = index.memberOf(partition.owner());
+        if (!lightestFirst.contains(from) || count(from, index) < share) {
+            return Stream.empty();
+        }
+        return free().filter(to -> count(to, index) <= share
+                        && mayTake.test(to)
+                        && isPossible(partition, to)
+                        && !evenness.wouldBeAboveItsShare(to, partition))
+                .map(to -> new Move(partition, to));
+    }
+
     private Optional<Move> best(Stream<Relief> reliefs) {
         return reliefs.max(Comparator.comparing((Relief relief) -> bringsHome(relief.move()))
                         .thenComparingDouble(Relief::gain))
@@ -142,12 +155,16 @@ final class MovePlanner {
 
     private Stream<Move> possible(Member from, Member to) {
         return index.ownedBy(from.incarnation()).stream()
-                .filter(partition -> index.isFree(partition)
-                        && mayMove.test(partition)
-                        && !index.table().policy().isPinned(partition.range())
-                        && !partition.owner().equals(placedByHand.get(partition.id()))
-                        && placement.hasRoom(to, loads.heapBytesOf(partition)))
+                .filter(partition -> isPossible(partition, to))
                 .map(partition -> new Move(partition, to));
+    }
+
+    private boolean isPossible(Partition partition, Member to) {
+        return index.isFree(partition)
+                && mayMove.test(partition)
+                && !index.table().policy().isPinned(partition.range())
+                && !partition.owner().equals(placedByHand.get(partition.id()))
+                && placement.hasRoom(to, loads.heapBytesOf(partition));
     }
 
     private boolean bringsHome(Move move) {

@@ -59,6 +59,7 @@ public final class Rebalancer {
     final OverloadedNodes overloaded;
     private final CoordinatorSettings settings;
     private final Drains drains;
+    private final TopicSpreader spreader;
     private final long fillAfterMs;
     private final TermClock time;
     private final FailureDetector failureDetector;
@@ -91,6 +92,7 @@ public final class Rebalancer {
         this.loads = loads;
         overloaded = new OverloadedNodes(time);
         drains = new Drains(time, failureDetector, loads);
+        spreader = new TopicSpreader(time);
     }
 
     public void tick(TableIndex index) {
@@ -209,6 +211,9 @@ public final class Rebalancer {
             filledAt = time.now();
             int atOnce = Math.min(MAX_AT_ONCE, 2 + table.members().size() / 4);
             open(evenOut(atOnce - open, index), "to even out the nodes", draft, table);
+        } else if (draft.isEmpty() && calm && rested && open == 0 && spreader.isDue() && settings.relievesIn(table)) {
+            filledAt = time.now();
+            open(spread(index), "to spread each topic's partitions over the nodes", draft, table);
         }
     }
 
@@ -223,18 +228,31 @@ public final class Rebalancer {
                 .toList();
     }
 
-    private List<Move> evenOut(long room, TableIndex index) {
-        Evenness evenness = new Evenness(sharing, index, loads);
+    private MovePlanner planner(Evenness evenness, TableIndex index) {
         List<Member> fit = index.table().members().stream()
                 .filter(node -> failureDetector.isFit(node.incarnation()) && !failureDetector.isRetiring(node))
                 .toList();
-        MovePlanner planner = new MovePlanner(
+        return new MovePlanner(
                 fit,
                 evenness,
                 index,
                 new Placement(index, failureDetector, loads),
                 loads,
                 partition -> mayMove(partition, index.table()));
+    }
+
+    private List<Move> spread(TableIndex index) {
+        Table table = index.table();
+        return spreader
+                .next(table, sharing.size(), partition -> planner(new Evenness(sharing, index, loads), index)
+                        .harmless(partition, share, to -> mayTake(to.incarnation(), table)))
+                .stream()
+                .toList();
+    }
+
+    private List<Move> evenOut(long room, TableIndex index) {
+        Evenness evenness = new Evenness(sharing, index, loads);
+        MovePlanner planner = planner(evenness, index);
         List<Move> moves = new ArrayList<>();
         for (Member to :
                 planner.free().filter(node -> wantsFilling(node, index)).toList()) {

@@ -2,12 +2,14 @@ package io.cleave.core.coordinator.membership;
 
 import io.cleave.core.coordinator.state.CommitDraft;
 import io.cleave.core.coordinator.state.CoordinatorSettings;
+import io.cleave.core.coordinator.state.Crowding;
 import io.cleave.core.coordinator.state.TableIndex;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Table;
 import java.util.List;
+import java.util.function.Function;
 
 /** Deals out a new cluster's ring, once the nodes that it was told to expect can write. */
 public final class InitialAssignment {
@@ -38,11 +40,21 @@ public final class InitialAssignment {
         if (founders.isEmpty() || !(founders.size() >= settings.foundingNodes() || nobodyElseComes || waitedEnough)) {
             return;
         }
+        Function<Partition, Incarnation> plan = plan(index.table(), founders);
         for (int i = 0; i < unowned.size() && !draft.isFull(); i++) {
             Partition partition = unowned.get(i);
-            draft.pass(partition, founders.get((int) (partition.id() % founders.size())));
+            draft.pass(partition, plan.apply(partition));
         }
         draft.because("dealt out the ring to " + founders.size() + " nodes");
+    }
+
+    /** Dealt out in turn, the ranges can resonate with the steps between a topic's partitions. One stretch for each node never does. */
+    private static Function<Partition, Incarnation> plan(Table table, List<Incarnation> founders) {
+        int nodes = founders.size();
+        Function<Partition, Incarnation> inTurn = range -> founders.get((int) (range.id() % nodes));
+        return new Crowding(table, inTurn).isWorseThanChance(nodes)
+                ? range -> founders.get((int) (range.id() * nodes / table.partitions().size()))
+                : inTurn;
     }
 
     public List<String> waitingFor(TableIndex index) {
