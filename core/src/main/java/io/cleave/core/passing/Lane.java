@@ -52,7 +52,7 @@ public final class Lane {
      * Each connection's first nudge comes at a random moment of this time after a move. Otherwise all clients would ask about all their
      * topics at once, and just while the new owner adopts them.
      */
-    private static final long NUDGES_SPREAD_NANOS = Long.getLong("exp.spread", 5000) * 1_000_000;
+    private static final long NUDGES_SPREAD_NANOS = Duration.ofSeconds(5).toNanos();
 
     private static final int MOST_REMEMBERED = 4096;
 
