@@ -15,6 +15,7 @@ import io.cleave.server.config.Setting;
 import io.cleave.server.context.ProcessContext;
 import io.cleave.server.coordinator.CoordinatorRole;
 import io.cleave.server.health.SymptomReporter;
+import io.cleave.server.kafka.frozen.Sentinel;
 import io.cleave.server.log.LogEngine;
 import io.cleave.server.metrics.Metric;
 import io.cleave.server.metrics.ProcessMonitor;
@@ -157,6 +158,7 @@ public final class ServerMain {
                 NodeRole role = keep(NodeRole.start(process));
                 node = role;
                 watchdog.watchNode(role::execute);
+                Sentinel.start(config.number(Setting.KAFKA_PORT), config.duration(Setting.NODE_TIMEOUT));
                 monitor.started(nameOf(Role.NODE), role);
             }
             if (roles.contains(Role.COORDINATOR)) {

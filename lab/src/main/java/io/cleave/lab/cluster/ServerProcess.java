@@ -45,6 +45,7 @@ public final class ServerProcess {
     private @Nullable Process process;
     private List<Integer> cores = List.of();
     private List<String> jvmOptions = List.of();
+    private List<ProcessHandle> stoppedChildren = List.of();
     private boolean killed;
     private boolean retired;
     private int pauses;
@@ -182,8 +183,17 @@ public final class ServerProcess {
         }
     }
 
-    /** SIGSTOP. Pauses may overlap, and it runs again when each has been resumed. */
+    /** Stops it with its sentinel, as a machine's pause does, so it wakes to its clients' connections and requests. */
     public synchronized void pause() {
+        pauseAlone();
+        if (process != null && stoppedChildren.isEmpty()) {
+            stoppedChildren = process.children().toList();
+            stoppedChildren.forEach(child -> Signal.STOP.send(child.pid()));
+        }
+    }
+
+    /** SIGSTOP. Pauses may overlap, and it runs again when each has been resumed. */
+    public synchronized void pauseAlone() {
         pauses++;
         signal(Signal.STOP);
     }
@@ -328,7 +338,12 @@ public final class ServerProcess {
     }
 
     private boolean signal(Signal signal) {
-        return process != null && process.isAlive() && signal.send(process.pid());
+        boolean isSent = process != null && process.isAlive() && signal.send(process.pid());
+        if (signal == Signal.CONTINUE || signal == Signal.KILL) {
+            stoppedChildren.stream().filter(ProcessHandle::isAlive).forEach(child -> Signal.CONTINUE.send(child.pid()));
+            stoppedChildren = List.of();
+        }
+        return isSent;
     }
 
     @Override

@@ -119,7 +119,7 @@ public final class Faults {
         if (action instanceof Action.Pause pause) {
             return pause.target() == Target.CLIENTS
                     ? Optional.of(pauseClients(pause.length()))
-                    : running(victims.of(pause.target())).map(party -> pause(party, pause.length()));
+                    : running(victims.of(pause.target())).map(party -> pause(party, pause));
         } else if (action instanceof Action.Starve starve) {
             return running(victims.of(starve.target())).map(party -> starve(party, starve, seed));
         } else if (action instanceof Action.SlowDisk slow) {
@@ -154,11 +154,11 @@ public final class Faults {
                 .filter(running -> !running.isEmpty());
     }
 
-    private static Fault pause(Party party, Duration length) {
+    private static Fault pause(Party party, Action.Pause pause) {
         return new Fault(
                 party.toString(),
-                each(party, ServerProcess::pause),
-                List.of(new Fault.Repair(length, each(party, ServerProcess::resume))));
+                each(party, pause.target().isWholeMachines() ? ServerProcess::pause : ServerProcess::pauseAlone),
+                List.of(new Fault.Repair(pause.length(), each(party, ServerProcess::resume))));
     }
 
     private static Fault starve(Party party, Action.Starve starve, long seed) {

@@ -30,6 +30,10 @@ public enum Target {
         return name().startsWith("HOT_");
     }
 
+    public boolean isWholeMachines() {
+        return this == ALL || name().endsWith("MACHINE") || name().endsWith("ZONE");
+    }
+
     @Override
     public String toString() {
         return name().toLowerCase(Locale.ROOT);
