@@ -261,6 +261,9 @@ public final class Owner implements Logs.Listener {
         handler.reconsiderHeld();
         transactors.lookForArrivals();
         producers.adopted();
+        if (!partition.isSettled()) {
+            environment.watcher().arrived();
+        }
     }
 
     /** Only a hot owner is surveyed, so its appends get the thread for three times as long as each step has taken. */

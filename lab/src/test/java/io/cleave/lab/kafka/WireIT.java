@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -279,6 +280,32 @@ class WireIT {
                             .brokers()
                             .find(owner)
                             .port());
+        }
+    }
+
+    /** Its consumer sends that node no other fetch meanwhile. */
+    @Test
+    void aStockFetchThatWaitsEndsWhenAnotherRangeComesToItsNode() throws IOException {
+        try (RawClient writer = RawClient.toOwner(stock, "awaited")) {
+            assertThat(writer.produce(append("awaited"))).isEqualTo(Errors.NONE);
+            int node = stock.ownerOf("awaited");
+            String coming = stock.oneNameInEachRoutingPartition().stream()
+                    .filter(name -> stock.ownerOf(name) != node)
+                    .findFirst()
+                    .orElseThrow();
+            int former = stock.ownerOf(coming);
+            Duration asked = Duration.ofSeconds(20);
+            long sentAt = System.nanoTime();
+            writer.send(RawClient.frame(RawClient.fetchRequest(List.of("awaited"), 1)
+                    .setMinBytes(1)
+                    .setMaxWaitMs((int) asked.toMillis())));
+
+            stock.moveTo(coming, node);
+            var answer = writer.receive(new FetchResponseData()).responses().get(0).partitions().get(0);
+            assertThat(Duration.ofNanos(System.nanoTime() - sentAt)).isLessThan(asked);
+            assertThat(answer.errorCode()).isZero();
+            assertThat(answer.highWatermark()).isOne();
+            stock.moveTo(coming, former);
         }
     }
 

@@ -312,8 +312,12 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     }
 
     @Override
-    public void deposed() {
+    public void arrived() {
+        watches.arrived();
+    }
 
+    @Override
+    public void deposed() {
         senders.evicted(tables.get().ringVersion());
     }
 

@@ -83,6 +83,9 @@ public interface Broker {
         /** This node stopped serving the range. No more changes to it will be shown. */
         void left(HashRange range);
 
+        /** This node has begun to serve a range that another had. */
+        default void arrived() {}
+
         /** This incarnation has been replaced. Whoever was waiting for it may have gone elsewhere. */
         default void deposed() {}
     }

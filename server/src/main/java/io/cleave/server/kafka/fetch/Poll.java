@@ -110,7 +110,9 @@ final class Poll {
     }
 
     private void advance() {
-        long nanosLeft = request.arrivedAtNanos() + waitNanos - System.nanoTime();
+        long began = request.arrivedAtNanos();
+        long allowedNanos = mode == FetchMode.STOCK ? api.watches().waitOfStockReader(began, waitNanos) : waitNanos;
+        long nanosLeft = began + allowedNanos - System.nanoTime();
         worthAnswering |= backlogBytes >= (outOfTime || nanosLeft <= 0 ? 1 : minBytes);
         List<SessionCursor> due = worthAnswering && coversEnough() ? List.of() : takeDue();
         if (!due.isEmpty()) {

@@ -6,6 +6,7 @@ import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.TopicStateResult;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -18,11 +19,17 @@ public final class Watches implements Broker.Watcher {
     /** For each so many sessions the beats come more often, so that no delivery waits behind a crowd of empty answers. */
     private static final int SESSIONS_PER_BEAT = 64;
 
+    private static final long LEAST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+    /** After a range has arrived. Half of it is the usual wait. */
+    private static final long READERS_COME_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final CursorsByHash looking = new CursorsByHash();
     private final CursorsByHash live = new CursorsByHash();
 
     private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
     private final AtomicInteger cursors = new AtomicInteger();
+    private volatile OptionalLong rangeArrivedAtNanos = OptionalLong.empty();
 
     @Override
     public boolean changed(long hash) {
@@ -53,6 +60,27 @@ public final class Watches implements Broker.Watcher {
         for (Session session : sessions) {
             session.left(range);
         }
+    }
+
+    @Override
+    public void arrived() {
+        rangeArrivedAtNanos = OptionalLong.of(System.nanoTime());
+        // On its thread, where a poll can't be between its look at that time and its sleep.
+        sessions.forEach(session -> session.onItsThread(session::wake));
+    }
+
+    /**
+     * A stock consumer has one fetch under way at each node, so it can't ask for the topics that have just come here until that has ended.
+     * An arrival therefore ends the waits, and the next ones last for half the time since then. That costs a consumer about ten fetches.
+     */
+    long waitOfStockReader(long fromNanos, long waitNanos) {
+        OptionalLong arrival = rangeArrivedAtNanos;
+        if (arrival.isEmpty() || fromNanos - arrival.getAsLong() > READERS_COME_NANOS) {
+            return waitNanos;
+        }
+        long sinceNanos = fromNanos - arrival.getAsLong();
+        long leastNanos = LEAST_WAIT_NANOS * (1 + sessions.size() / SESSIONS_PER_BEAT);
+        return Math.min(waitNanos, sinceNanos < 0 ? 0 : Math.max(leastNanos, sinceNanos / 2));
     }
 
     /** A poll calls it before it asks what has changed. */
