@@ -4,11 +4,13 @@ import io.cleave.common.HostNames;
 import io.cleave.core.Bugs;
 import io.cleave.core.ring.Address;
 import io.netty.bootstrap.Bootstrap;
-import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -47,22 +49,37 @@ final class ClusterProbe {
     }
 
     static CompletableFuture<Boolean> connects(EventLoopGroup thread, Address node) {
+        return connects(thread, node, Duration.ZERO);
+    }
+
+    /** @param held for so long the other side must leave the connection open */
+    static CompletableFuture<Boolean> connects(EventLoopGroup thread, Address node, Duration held) {
         CompletableFuture<Boolean> result = new CompletableFuture<>();
         Runnable tryAnotherAddress = HostNames.SYSTEM.onFailure(node);
-        new Bootstrap()
+        ChannelFuture attempt = new Bootstrap()
                 .resolver(HostNames.SYSTEM.resolver())
                 .group(thread)
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, TIMEOUT_MS)
-                .handler(new ChannelInboundHandlerAdapter())
-                .connect(node.host(), node.port())
-                .addListener(ChannelFutureListener.CLOSE)
-                .addListener(attempt -> {
-                    if (!attempt.isSuccess()) {
-                        tryAnotherAddress.run();
+                .handler(new ChannelInboundHandlerAdapter() {
+                    @Override
+                    public void exceptionCaught(ChannelHandlerContext context, Throwable reset) {
+                        context.close();
                     }
-                    result.complete(attempt.isSuccess());
-                });
+                })
+                .connect(node.host(), node.port());
+        attempt.addListener(ended -> {
+            if (!attempt.isSuccess()) {
+                tryAnotherAddress.run();
+            }
+            if (attempt.isSuccess() && !held.isZero()) {
+                attempt.channel().closeFuture().addListener(closed -> result.complete(false));
+                result.completeOnTimeout(true, held.toNanos(), TimeUnit.NANOSECONDS);
+            } else {
+                result.complete(attempt.isSuccess());
+            }
+            var unused = result.thenRun(attempt.channel()::close);
+        });
         return result;
     }
 

@@ -12,6 +12,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -70,8 +71,8 @@ final class Sessions implements InnerGateway {
     }
 
     @Override
-    public CompletableFuture<Boolean> canConnectTo(Address node) {
-        return CompletableFuture.supplyAsync(() -> ClusterProbe.connects(queryThread, node), queryThread)
+    public CompletableFuture<Boolean> canConnectTo(Address node, Duration held) {
+        return CompletableFuture.supplyAsync(() -> ClusterProbe.connects(queryThread, node, held), queryThread)
                 .thenCompose(result -> result);
     }
 

@@ -43,7 +43,8 @@ class TopicSpreadTest {
         assertThat(moves).isLessThanOrEqualTo(64);
         assertThat(busiestNodesShare(cluster, 6)).isLessThan(mostShare);
         assertThat(busiestNodesShare(cluster, 12)).isLessThan(mostShare);
-        assertThat(IntStream.range(0, nodes).map(node -> cluster.stage.ownedBy(node).size()))
+        assertThat(IntStream.range(0, nodes)
+                        .map(node -> cluster.stage.ownedBy(node).size()))
                 .allMatch(owned -> Math.abs(owned - 64 / nodes) <= 1);
 
         cluster.stage.run(6 * MINUTE);

@@ -60,7 +60,8 @@ class SentinelIT {
                 consumer.poll(Duration.ofMillis(100));
                 return consumer.position(Stock.partition(TOPIC)) == 4;
             });
-            await().atMost(Stock.TIMEOUT).until(() -> !owner.folder().logged("turns others away").isEmpty());
+            await().atMost(Stock.TIMEOUT)
+                    .until(() -> !owner.folder().logged("turns others away").isEmpty());
             assertThatIOException().isThrownBy(() -> greet(owner)).isInstanceOf(SocketException.class);
 
             owner.resume();
@@ -73,7 +74,8 @@ class SentinelIT {
 
             assertThat(sentinel).hasSize(1).allMatch(ProcessHandle::isAlive);
             owner.kill();
-            await().atMost(Stock.TIMEOUT).until(() -> sentinel.get(0).info().command().isEmpty());
+            await().atMost(Stock.TIMEOUT)
+                    .until(() -> sentinel.get(0).info().command().isEmpty());
         }
     }
 

@@ -296,12 +296,15 @@ class WireIT {
             int former = stock.ownerOf(coming);
             Duration asked = Duration.ofSeconds(20);
             long sentAt = System.nanoTime();
-            writer.send(RawClient.frame(RawClient.fetchRequest(List.of("awaited"), 1)
-                    .setMinBytes(1)
-                    .setMaxWaitMs((int) asked.toMillis())));
+            writer.send(RawClient.frame(
+                    RawClient.fetchRequest(List.of("awaited"), 1).setMinBytes(1).setMaxWaitMs((int) asked.toMillis())));
 
             stock.moveTo(coming, node);
-            var answer = writer.receive(new FetchResponseData()).responses().get(0).partitions().get(0);
+            var answer = writer.receive(new FetchResponseData())
+                    .responses()
+                    .get(0)
+                    .partitions()
+                    .get(0);
             assertThat(Duration.ofNanos(System.nanoTime() - sentAt)).isLessThan(asked);
             assertThat(answer.errorCode()).isZero();
             assertThat(answer.highWatermark()).isOne();

@@ -219,7 +219,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                         .findFirst()
                         .map(provider -> provider.create(self.kafka(), inner::toDial, keys, limits.halved(), pauses)));
         context.peers().on(Directory.class, homes::receive);
-        newLeaders = new NewLeaders(context.peers(), tables, homes::connectsTo);
+        newLeaders = new NewLeaders(context.peers(), tables, homes::holdsConnections);
         context.peers().on(Directory.class, newLeaders::receive);
         context.tables().onChange(newLeaders::tableChanged);
         passing = new Passing(broker, context.peers(), tables, SystemClock.INSTANCE, new SecureRandom());

@@ -244,8 +244,11 @@ public final class Rebalancer {
     private List<Move> spread(TableIndex index) {
         Table table = index.table();
         return spreader
-                .next(table, sharing.size(), partition -> planner(new Evenness(sharing, index, loads), index)
-                        .harmless(partition, share, to -> mayTake(to.incarnation(), table)))
+                .next(
+                        table,
+                        sharing.size(),
+                        partition -> planner(new Evenness(sharing, index, loads), index)
+                                .harmless(partition, share, to -> mayTake(to.incarnation(), table)))
                 .stream()
                 .toList();
     }

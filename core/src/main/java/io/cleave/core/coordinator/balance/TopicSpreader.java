@@ -52,7 +52,8 @@ final class TopicSpreader {
         Partition range = table.partitionOf(nextHash);
         nextHash = range.range().last() + 1;
         Map<Incarnation, Double> companions = crowding.companionsOf(range);
-        Function<Move, Double> afterwards = move -> companions.getOrDefault(move.to().incarnation(), 0.0);
+        Function<Move, Double> afterwards =
+                move -> companions.getOrDefault(move.to().incarnation(), 0.0);
         double most = companions.getOrDefault(range.owner(), 0.0) - LEAST_GAIN_IN_COMPANIONS;
         Optional<Move> best = harmlessMoves
                 .apply(range)

@@ -53,7 +53,8 @@ public final class InitialAssignment {
         int nodes = founders.size();
         Function<Partition, Incarnation> inTurn = range -> founders.get((int) (range.id() % nodes));
         return new Crowding(table, inTurn).isWorseThanChance(nodes)
-                ? range -> founders.get((int) (range.id() * nodes / table.partitions().size()))
+                ? range -> founders.get(
+                        (int) (range.id() * nodes / table.partitions().size()))
                 : inTurn;
     }
 

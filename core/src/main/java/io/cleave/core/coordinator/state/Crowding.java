@@ -31,7 +31,8 @@ public final class Crowding {
     /** Whether partitions that were placed at random among so many nodes would have fewer companions. */
     public boolean isWorseThanChance(int nodes) {
         double companions = table.partitions().stream()
-                .mapToDouble(range -> range.range().share() * companionsOf(range).getOrDefault(ownerOf.apply(range), 0.0))
+                .mapToDouble(
+                        range -> range.range().share() * companionsOf(range).getOrDefault(ownerOf.apply(range), 0.0))
                 .sum();
         return companions > (PARTITIONS - 1.0) / nodes + TOLERATED_COMPANIONS;
     }
@@ -45,7 +46,8 @@ public final class Crowding {
             long from = TopicNames.hashOfPartition(range.range().first(), steps);
             for (double left = width; left > 0; ) {
                 Partition other = table.partitionOf(from);
-                double covered = Math.min(left, new HashRange(from, other.range().last()).share());
+                double covered =
+                        Math.min(left, new HashRange(from, other.range().last()).share());
                 if (other.id() != range.id()) {
                     companions.merge(ownerOf.apply(other), pairs * covered / width, Double::sum);
                 }

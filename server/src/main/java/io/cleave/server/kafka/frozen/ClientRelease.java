@@ -22,7 +22,8 @@ public final class ClientRelease {
         try {
             release(Integer.parseInt(args[0]), Integer.parseInt(args[1]));
         } catch (LastErrorException | UnsatisfiedLinkError e) {
-            report("can't reach its sockets, which takes Linux 5.6 and, in a container, CAP_SYS_PTRACE: " + e.getMessage());
+            report("can't reach its sockets, which takes Linux 5.6 and, in a container, CAP_SYS_PTRACE: "
+                    + e.getMessage());
             System.exit(1);
         }
     }
@@ -40,7 +41,9 @@ public final class ClientRelease {
             if (Kernel.firstReadable(List.of(INPUT), 0) == INPUT) {
                 break;
             }
-            int socket = isSocket(descriptors.resolve(name)) ? Kernel.borrowIfOnPort(process, Integer.parseInt(name), port) : -1;
+            int socket = isSocket(descriptors.resolve(name))
+                    ? Kernel.borrowIfOnPort(process, Integer.parseInt(name), port)
+                    : -1;
             if (socket < 0) {
                 continue;
             }

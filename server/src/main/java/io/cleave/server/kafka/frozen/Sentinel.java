@@ -63,7 +63,9 @@ public final class Sentinel {
                 Thread.sleep(BEAT.toMillis());
             }
         } catch (IOException | InterruptedException | UnsatisfiedLinkError e) {
-            LOG.warn("the sentinel has ended, so if this process freezes, its clients wait for their timeouts: {}", e.toString());
+            LOG.warn(
+                    "the sentinel has ended, so if this process freezes, its clients wait for their timeouts: {}",
+                    e.toString());
         }
     }
 
@@ -90,7 +92,8 @@ public final class Sentinel {
                         Integer.toString(kafkaPort))
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .redirectError(ProcessBuilder.Redirect.INHERIT);
-        // These hold the server's options, such as agents that would want its ports, and what the shell would run first.
+        // These hold the server's options, such as agents that would want its ports, and what the shell would run
+        // first.
         builder.environment()
                 .keySet()
                 .removeAll(List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS", "BASH_ENV"));

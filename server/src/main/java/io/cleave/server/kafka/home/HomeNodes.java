@@ -46,6 +46,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class HomeNodes implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HomeNodes.class);
+    private static final Duration RESET_COMES_WITHIN = Duration.ofMillis(50);
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
     /** After so many have failed to agree, this node takes the client itself. */
@@ -254,8 +255,13 @@ public final class HomeNodes implements AutoCloseable {
         }
     }
 
+    /** Whether its Kafka address takes connections and keeps them, which a frozen node's sentinel doesn't. */
+    public CompletableFuture<Boolean> holdsConnections(Member node) {
+        return inner.toDial(node).thenCompose(address -> connectsTo(address, RESET_COMES_WITHIN));
+    }
+
     /** To its Kafka address. False if this process has no gateway. */
-    public CompletableFuture<Boolean> connectsTo(@Nullable Member node) {
+    private CompletableFuture<Boolean> connectsTo(@Nullable Member node) {
         return node == null
                 ? CompletableFuture.completedFuture(false)
                 : inner.toDial(node).thenCompose(this::connectsTo);
@@ -317,6 +323,11 @@ public final class HomeNodes implements AutoCloseable {
     }
 
     private CompletableFuture<Boolean> connectsTo(Address address) {
-        return gateway.map(present -> present.canConnectTo(address)).orElse(CompletableFuture.completedFuture(false));
+        return connectsTo(address, Duration.ZERO);
+    }
+
+    private CompletableFuture<Boolean> connectsTo(Address address, Duration held) {
+        return gateway.map(present -> present.canConnectTo(address, held))
+                .orElse(CompletableFuture.completedFuture(false));
     }
 }

@@ -4,6 +4,7 @@ import io.cleave.core.ring.Address;
 import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.kafka.wire.ConnectionHandler;
 import io.cleave.server.security.Throttles;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +26,8 @@ public interface InnerGateway extends AutoCloseable {
     /** They are apart from the node's, which the requests that it passes on will need. */
     MemoryPools budgets();
 
-    /** The future always succeeds, in time. */
-    CompletableFuture<Boolean> canConnectTo(Address node);
+    /** Whether a connection is accepted, and left open for so long. The future always succeeds, in time. */
+    CompletableFuture<Boolean> canConnectTo(Address node, Duration held);
 
     /** Once the port accepts no connection. It sends the producers away, and returns when the appends that it has begun are done. */
     void finishWithClients();

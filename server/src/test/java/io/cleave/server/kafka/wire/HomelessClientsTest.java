@@ -16,6 +16,7 @@ import io.cleave.server.kafka.home.HomeNodes;
 import io.cleave.server.kafka.home.InnerAddresses;
 import io.cleave.server.kafka.home.InnerGateway;
 import io.cleave.server.kafka.memory.MemoryPools;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -88,7 +89,7 @@ class HomelessClientsTest implements InnerGateway {
     }
 
     @Override
-    public CompletableFuture<Boolean> canConnectTo(Address node) {
+    public CompletableFuture<Boolean> canConnectTo(Address node, Duration held) {
         return CompletableFuture.completedFuture(reachable.contains(node));
     }
 
