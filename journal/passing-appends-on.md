@@ -102,4 +102,3 @@ On the first form of the new hand-over, `PassingSimulationTest` failed 12 of 29 
 
 1. Repeat that measurement, once the generator keeps up.
 2. Time librdkafka on 12 and 30 nodes. Try TLS, a saturating producer, many producers with one id, and an upgrade. kafka-python 2.3 has been tested only with requests like its own.
-3. A frozen process still holds its direct clients for their whole timeout. Only something outside it can close its sockets. A helper that is given a copy of each over a Unix socket could shut them down without any privilege, but Java 17 can't pass descriptors without native code.

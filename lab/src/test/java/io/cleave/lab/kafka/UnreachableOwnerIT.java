@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Waits that the servers can't end. Each is given a few times as long as a failover takes. */
+/** Waits that the servers can't end, since the sentinel is frozen too, or isn't concerned. Each is given a few times as long as a failover takes. */
 @Timeout(180)
 class UnreachableOwnerIT {
     private static final String TOPIC = "orders";
