@@ -49,13 +49,10 @@ class SentinelIT {
                     ProcessHandle.of(owner.pid()).orElseThrow().children().toList();
 
             owner.pauseAlone();
-            long t0 = System.nanoTime();
             var append = java.send(new ProducerRecord<>(TOPIC, "java"));
             librdkafka.order("send " + TOPIC + " librdkafka");
             assertThat(append).succeedsWithin(Stock.TIMEOUT);
-            System.out.println("WAITED java " + (System.nanoTime() - t0) / 1e6);
             assertThat(librdkafka.order("flush")).isEqualTo("librdkafka");
-            System.out.println("WAITED rd " + (System.nanoTime() - t0) / 1e6);
             await().atMost(Stock.TIMEOUT).pollInSameThread().until(() -> {
                 consumer.poll(Duration.ofMillis(100));
                 return consumer.position(Stock.partition(TOPIC)) == 4;
