@@ -30,6 +30,9 @@ public final class Courier<E, R> {
     private static final long FIRST_PAUSE_NANOS = Duration.ofMillis(1).toNanos();
     private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(50).toNanos();
 
+    /** A pause is this share of the time for which errands have kept being put off. A move puts off many in quick succession. */
+    private static final int PAUSES_PER_TROUBLE = 4;
+
     /** Further errands wait for an answer, so a busier owner gets fuller messages. */
     private static final int MAX_UNANSWERED = 4;
 
@@ -111,7 +114,7 @@ public final class Courier<E, R> {
 
     private final Patience patience = new Patience();
     private List<Trip<E, R>> paused = new ArrayList<>();
-    private long pauseNanos = FIRST_PAUSE_NANOS;
+    private long pausingSinceNanos;
     private long resumeAtNanos;
     private long ringVersion;
     private long lastId;
@@ -128,12 +131,15 @@ public final class Courier<E, R> {
         // An answer to an earlier incarnation mustn't pass for one to this.
         lastId = (state.self.joinedAt() << 40) + ((long) kind.lane << 38);
         resumeAtNanos = environment.clock().nanos();
+        pausingSinceNanos = resumeAtNanos;
     }
 
     public void add(Trip<E, R> trip) {
-        Incarnation owner =
-                state.table().partitionOf(kind.hash.applyAsLong(trip.errand())).owner();
-        links.computeIfAbsent(owner, Link::new).waiting.add(trip);
+        links.computeIfAbsent(ownerFor(trip), Link::new).waiting.add(trip);
+    }
+
+    private Incarnation ownerFor(Trip<E, R> trip) {
+        return state.table().partitionOf(kind.hash.applyAsLong(trip.errand())).owner();
     }
 
     public void tableChanged() {
@@ -144,10 +150,9 @@ public final class Courier<E, R> {
         ringVersion = table.ringVersion();
         sent.values().removeIf(message -> !table.isLive(message.link.owner) && giveUp(message));
         for (Link link : links.values()) {
-            paused.addAll(link.waiting);
-            link.waiting.clear();
+            link.waiting.removeIf(trip -> !ownerFor(trip).equals(link.owner) && paused.add(trip));
         }
-        pauseNanos = FIRST_PAUSE_NANOS;
+        pausingSinceNanos = environment.clock().nanos();
         resume();
     }
 
@@ -265,10 +270,9 @@ public final class Courier<E, R> {
                 watched = trip.errand();
                 watchedSinceNanos = now;
             }
-            pauseNanos = now - resumeAtNanos > LONGEST_PAUSE_NANOS
-                    ? FIRST_PAUSE_NANOS
-                    : Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
-            resumeAtNanos = now + pauseNanos;
+            pausingSinceNanos = now - resumeAtNanos > LONGEST_PAUSE_NANOS ? now : pausingSinceNanos;
+            long shareNanos = (now - pausingSinceNanos) / PAUSES_PER_TROUBLE;
+            resumeAtNanos = now + Math.max(FIRST_PAUSE_NANOS, Math.min(shareNanos, LONGEST_PAUSE_NANOS));
         }
         paused.add(trip);
     }

@@ -22,29 +22,33 @@ import org.jspecify.annotations.Nullable;
  */
 final class Enrolment {
     private static final int MEMBERS_PER_STEP = 1024;
-    private static final long REST_NANOS = Duration.ofMillis(1).toNanos();
 
     private record Newcomer(Topic topic, @Nullable Archive archive, TopicView view) {}
 
     private final FeedSite site;
     private final UnfedMembers unfed;
-    private final ServedSweep<Integer> sweep;
-    private long sweepAtNanos = Long.MIN_VALUE;
+    private final PacedSweep sweep;
+    private boolean mustSweep;
     private boolean isFindingStarts;
 
     Enrolment(FeedSite site) {
         this.site = site;
         unfed = site.state().unfed;
-        sweep = new ServedSweep<>(site.state(), MEMBERS_PER_STEP, unfed::enrol);
+        sweep = new PacedSweep(site, unfed::enrol);
     }
 
-    /** Returns when to be called again. */
-    long step(long nowNanos) {
-        if (nowNanos >= sweepAtNanos
+    /**
+     * Returns when to be called again.
+     *
+     * @param feedersAreCrowded their own sweep enrols the members too, but may now pause or pass some over
+     */
+    long step(long nowNanos, boolean feedersAreCrowded) {
+        mustSweep |= feedersAreCrowded;
+        if (mustSweep
+                && nowNanos >= sweep.dueAtNanos()
                 && site.maySweep()
-                && unfed.newcomers.size() < 2 * MEMBERS_PER_STEP
-                && sweep.step(unfed.generation(), nowNanos)) {
-            sweepAtNanos = site.nanos() + REST_NANOS;
+                && unfed.newcomers.size() < 2 * MEMBERS_PER_STEP) {
+            mustSweep = sweep.step(unfed.generation(), nowNanos);
         }
         if (!isFindingStarts && !unfed.newcomers.isEmpty()) {
             isFindingStarts = true;
@@ -54,7 +58,7 @@ final class Enrolment {
                     .toList();
             site.handler().afterConfirmation(nowNanos, () -> findStarts(newcomers), () -> {});
         }
-        return sweepAtNanos > nowNanos ? sweepAtNanos : Long.MAX_VALUE;
+        return sweep.dueAtNanos() > nowNanos ? sweep.dueAtNanos() : Long.MAX_VALUE;
     }
 
     /** A member whose start can't be found keeps its fed offset, which at worst costs a notice too many. */

@@ -35,14 +35,12 @@ final class Feeders {
     /** While so many members wait, the sweep pauses, or passes over those whose queues are stuck and comes back for them. */
     private static final int MAX_SWEPT_PLACES = 1 << 16;
 
-    private static final int TOPICS_PER_SWEEP_STEP = 1024;
-    private static final long SWEEP_REST_NANOS = Duration.ofMillis(1).toNanos() / 2;
 
     private final FeedSite site;
     private final UnfedMembers unfed;
     private final Courier<Fed.Offer, Carried.Reply> courier;
     private final ErrandServer<Fed.Receipt, Carried.Reply> receipts;
-    private final ServedSweep<Integer> sweep;
+    private final PacedSweep sweep;
     private final Enrolment enrolment;
     private final Map<Feeder, Runnable> awaitingHeap = new LinkedHashMap<>();
 
@@ -58,7 +56,7 @@ final class Feeders {
     private final Set<Feeder> offering = new LinkedHashSet<>();
     private int generation;
     private int sweeps;
-    private long sweepAtNanos = Long.MIN_VALUE;
+    private long sweepAtNanos;
     private boolean isCrowded;
 
     /** Offers begin together, so that they share a proof, their reads and their messages. */
@@ -77,7 +75,7 @@ final class Feeders {
                 Fed.Receipt::hash,
                 FeedSite.ASK_AGAIN,
                 (receipt, local) -> take(receipt));
-        sweep = new ServedSweep<>(site.state(), TOPICS_PER_SWEEP_STEP, this::visit);
+        sweep = new PacedSweep(site, this::visit);
         enrolment = new Enrolment(site);
     }
 
@@ -109,7 +107,7 @@ final class Feeders {
             awaitingHeap.clear();
             return courier.step(nowNanos);
         }
-        long wakeAt = Math.min(stepSweep(nowNanos), enrolment.step(nowNanos));
+        long wakeAt = Math.min(stepSweep(nowNanos), enrolment.step(nowNanos, isCrowded));
         beginDrafts();
         for (UnfedQueue queue : unfed.woken) {
             Feeder feeder = feeders.computeIfAbsent(queue, absent -> new Feeder(queue, site, courier, this));
@@ -172,8 +170,8 @@ final class Feeders {
     }
 
     private long stepSweep(long nowNanos) {
-        if (nowNanos < sweepAtNanos) {
-            return sweepAtNanos;
+        if (nowNanos < sweep.dueAtNanos()) {
+            return sweep.dueAtNanos();
         }
         sweepAtNanos = nowNanos;
         isCrowded = places(waiting) + places(offering) > MAX_SWEPT_PLACES;
@@ -181,8 +179,7 @@ final class Feeders {
             return Long.MAX_VALUE;
         }
         if (sweep.step(sweeps, nowNanos)) {
-            sweepAtNanos = site.nanos() + SWEEP_REST_NANOS;
-            return sweepAtNanos;
+            return sweep.dueAtNanos();
         }
         if (!isCrowded && nowNanos >= returnAtNanos) {
             returnAtNanos = Long.MAX_VALUE;

@@ -13,7 +13,15 @@ import org.jspecify.annotations.Nullable;
 public final class ServedSweep<R> {
     private static final long LOOK_EVERY_NANOS = 10_000_000;
 
-    private record Pass<R>(HashRange range, long servingEpoch, R reason) {}
+    private record Pass<R>(HashRange range, long servingEpoch, R reason) {
+        /** A split leaves its source's children in their tenure. */
+        boolean covers(Pass<R> other) {
+            return servingEpoch == other.servingEpoch
+                    && reason.equals(other.reason)
+                    && range.contains(other.range.first())
+                    && range.contains(other.range.last());
+        }
+    }
 
     private final OwnerState state;
     private final int topicsPerStep;
@@ -38,10 +46,7 @@ public final class ServedSweep<R> {
                 .filter(LocalPartition::isServing)
                 .map(local -> new Pass<>(local.partition().range(), local.servingEpoch(), reason))
                 .toList();
-        Pass<R> pass = due.stream()
-                .filter(each -> !finished.contains(each))
-                .findFirst()
-                .orElse(null);
+        Pass<R> pass = due.stream().filter(each -> !isFinished(each)).findFirst().orElse(null);
         if (pass == null) {
             if (finished.size() > due.size()) {
                 finished.retainAll(new HashSet<>(due));
@@ -55,6 +60,13 @@ public final class ServedSweep<R> {
         }
         sweep(pass);
         return true;
+    }
+
+    private boolean isFinished(Pass<R> pass) {
+        if (!finished.contains(pass) && finished.stream().anyMatch(earlier -> earlier.covers(pass))) {
+            finished.add(pass);
+        }
+        return finished.contains(pass);
     }
 
     private void sweep(Pass<R> pass) {
