@@ -163,7 +163,7 @@ public final class MemberHandler {
                     Append.copied(topic.ref(), piece.records(), piece.maxTimestamp(), piece.batch()), topic, local);
             boolean isFed = stored.addedByCopies() > 0;
             if (isFed && stored.appendTime() == Appended.NO_TIME) {
-                state.unfed.inHand.add(topic.ref(), new StoredBatch(stored.offset(), piece.records(), piece.batch()));
+                state.unfed.keepInHand(topic, new StoredBatch(stored.offset(), piece.records(), piece.batch()));
             }
         }
         return state.unfed.holdsBack(errand.member()) ? Carried.Reply.TAKEN_BUT_CROWDED : OK;

@@ -4,6 +4,7 @@ import io.cleave.core.lifecycle.Losses;
 import io.cleave.core.table.Family;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.FedOffset;
+import io.cleave.core.topic.StoredBatch;
 import io.cleave.core.topic.Topic;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class UnfedMembers {
     /** By how much a feed may fall behind on one node before that family's appends are refused. */
     private static final long MAX_BACKLOG_BYTES = 256 << 20;
+
+    /** At most 8,192 members. */
+    private static final long BRIEF_BACKLOG_BYTES = 4 << 20;
 
     private static final class Feed {
         final Family family;
@@ -89,6 +93,15 @@ public final class UnfedMembers {
             enqueue(topic, feed, bytes, nowNanos);
         }
         return feed != null;
+    }
+
+    /** For a member's batch that has just been stored. If its next offer will come soon, it isn't packed until then. */
+    public void keepInHand(Topic member, StoredBatch batch) {
+        inHand.add(member.ref(), batch);
+        Feed feed = feedOf(member);
+        if (feed != null && feed.backlogBytes < BRIEF_BACKLOG_BYTES && !feed.queueOf(member).feedIsMissing()) {
+            enrolled(member, feed).beginCopy();
+        }
     }
 
     /** For any topic that is served here. */
