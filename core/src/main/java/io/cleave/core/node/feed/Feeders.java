@@ -4,7 +4,6 @@ import io.cleave.core.Invariant;
 import io.cleave.core.node.courier.Courier;
 import io.cleave.core.node.courier.HeapShares;
 import io.cleave.core.node.serve.ErrandServer;
-import io.cleave.core.node.state.ServedSweep;
 import io.cleave.core.node.state.UnfedMembers;
 import io.cleave.core.node.state.UnfedQueue;
 import io.cleave.core.protocol.Carried;
@@ -13,7 +12,6 @@ import io.cleave.core.ring.Address;
 import io.cleave.core.topic.FedOffset;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.Topic;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -34,7 +32,6 @@ final class Feeders {
 
     /** While so many members wait, the sweep pauses, or passes over those whose queues are stuck and comes back for them. */
     private static final int MAX_SWEPT_PLACES = 1 << 16;
-
 
     private final FeedSite site;
     private final UnfedMembers unfed;

@@ -31,7 +31,8 @@ final class PacedSweep {
         boolean hasSwept = sweep.step(reason, nowNanos);
         if (hasSwept) {
             long ended = site.nanos();
-            dueAtNanos = ended + Math.max(LEAST_REST_NANOS, Math.min(LONGEST_REST_NANOS, RESTS_PER_STEP * (ended - began)));
+            dueAtNanos =
+                    ended + Math.max(LEAST_REST_NANOS, Math.min(LONGEST_REST_NANOS, RESTS_PER_STEP * (ended - began)));
         }
         return hasSwept;
     }

@@ -46,7 +46,8 @@ public final class ServedSweep<R> {
                 .filter(LocalPartition::isServing)
                 .map(local -> new Pass<>(local.partition().range(), local.servingEpoch(), reason))
                 .toList();
-        Pass<R> pass = due.stream().filter(each -> !isFinished(each)).findFirst().orElse(null);
+        Pass<R> pass =
+                due.stream().filter(each -> !isFinished(each)).findFirst().orElse(null);
         if (pass == null) {
             if (finished.size() > due.size()) {
                 finished.retainAll(new HashSet<>(due));

@@ -99,7 +99,9 @@ public final class UnfedMembers {
     public void keepInHand(Topic member, StoredBatch batch) {
         inHand.add(member.ref(), batch);
         Feed feed = feedOf(member);
-        if (feed != null && feed.backlogBytes < BRIEF_BACKLOG_BYTES && !feed.queueOf(member).feedIsMissing()) {
+        if (feed != null
+                && feed.backlogBytes < BRIEF_BACKLOG_BYTES
+                && !feed.queueOf(member).feedIsMissing()) {
             enrolled(member, feed).beginCopy();
         }
     }

@@ -61,7 +61,8 @@ class ServedSweepTest {
     }
 
     private void commit(Change... changes) {
-        table = table.apply(new Commit(table.version() + 1, table.ringVersion() + 1, 0, 0, 0, "", "", List.of(changes)));
+        table = table.apply(
+                new Commit(table.version() + 1, table.ringVersion() + 1, 0, 0, 0, "", "", List.of(changes)));
         state.follow(table, nowNanos);
     }
 }
