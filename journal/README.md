@@ -470,6 +470,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [On full disks a feed's member couldn't be deleted](bugs/full-disks-keep-fed-member.md) | fixed |
 | [An ordinary large batch ended a node that had a large group](bugs/full-group-and-large-batch.md) | fixed |
 | [When an owner failed, a gateway stored a connection's later batches ahead of an earlier one](bugs/gateway-reorders-in-failover.md) | fixed |
+| [A move from a slow node made producers behind a gateway or a home store records twice](bugs/gateway-gives-up-on-slow-source.md) | fixed |
 | [A gateway's own repeat undid another client's commit](bugs/gateway-repeat-undoes-commit.md) | fixed |
 | [Adding partitions to a carrier reordered its members' records](bugs/grown-carrier-reorders.md) | fixed |
 | [A record of nearly 16 MiB and a failover stopped a feed](bugs/huge-record-wedges-feed.md) | fixed |

@@ -19,6 +19,7 @@ public final class RingMapper {
                 .setVersion(ringUpdate.version())
                 .addAllRoutes(map(ringUpdate.routes(), RingMapper::toProto))
                 .addAllEndpoints(map(ringUpdate.endpoints(), RingMapper::toProto))
+                .addAllLiveWithoutRoutes(ringUpdate.liveWithoutRoutes())
                 .build();
     }
 
@@ -27,7 +28,8 @@ public final class RingMapper {
                 proto.getSince(),
                 proto.getVersion(),
                 map(proto.getRoutesList(), RingMapper::fromProto),
-                map(proto.getEndpointsList(), RingMapper::fromProto));
+                map(proto.getEndpointsList(), RingMapper::fromProto),
+                map(proto.getLiveWithoutRoutesList(), node -> node));
     }
 
     private static RingProto.Route toProto(Route route) {

@@ -18,8 +18,14 @@ import java.util.stream.Collectors;
  */
 public final class Ring {
     /** What a client has before it has heard from a node. */
-    public static final Ring UNKNOWN =
-            new Ring(0, List.of(new Route(HashRange.ALL, -1, 0)), Collections.emptySortedMap(), Map.of(), 0, List.of());
+    public static final Ring UNKNOWN = new Ring(
+            0,
+            List.of(new Route(HashRange.ALL, -1, 0)),
+            Collections.emptySortedMap(),
+            Map.of(),
+            0,
+            List.of(),
+            List.of());
 
     private final long version;
     private final List<Route> routes;
@@ -32,6 +38,8 @@ public final class Ring {
     /** What the update from the previous version brought. */
     private final List<Route> updated;
 
+    private final List<Integer> liveWithoutRoutes;
+
     private volatile Set<Integer> owners = Set.of();
 
     private Ring(
@@ -40,7 +48,9 @@ public final class Ring {
             SortedMap<Integer, Address> endpoints,
             Map<Integer, Long> routeVersions,
             long previousVersion,
-            List<Route> updated) {
+            List<Route> updated,
+            List<Integer> liveWithoutRoutes) {
+        this.liveWithoutRoutes = liveWithoutRoutes;
         this.previousVersion = previousVersion;
         this.updated = updated;
         this.routeVersions = routeVersions;
@@ -89,6 +99,11 @@ public final class Ring {
         return owners.contains(node);
     }
 
+    /** Whether it lost its routes, if any, by planned moves. */
+    public boolean isLive(int node) {
+        return hasRouteTo(node) || liveWithoutRoutes.contains(node);
+    }
+
     /** Kafka addresses by node id. */
     public Map<Integer, Address> endpoints() {
         return endpoints;
@@ -109,7 +124,8 @@ public final class Ring {
                 endpointsWith(update.endpoints()),
                 routeVersionsWith(update.routes()),
                 version,
-                update.routes());
+                update.routes(),
+                update.liveWithoutRoutes());
     }
 
     private List<Route> overlaidWith(List<Route> changes) {

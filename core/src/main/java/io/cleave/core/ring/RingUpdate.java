@@ -8,7 +8,13 @@ import java.util.List;
  *
  * @param routes in hash order, those whose epoch is above {@code since}
  * @param endpoints where the nodes that those routes name speak the Kafka protocol
+ * @param liveWithoutRoutes the nodes that own nothing and haven't been evicted. Builds up to commit 3585f3f name none.
  */
-public record RingUpdate(long since, long version, List<Route> routes, List<Endpoint> endpoints) {
+public record RingUpdate(
+        long since, long version, List<Route> routes, List<Endpoint> endpoints, List<Integer> liveWithoutRoutes) {
+    public RingUpdate(long since, long version, List<Route> routes, List<Endpoint> endpoints) {
+        this(since, version, routes, endpoints, List.of());
+    }
+
     public record Endpoint(int node, Address address) {}
 }

@@ -8,10 +8,12 @@ import io.cleave.core.ring.RingUpdate;
 import io.cleave.core.ring.Route;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One immutable version of the routing table: the ring, the nodes' incarnations and the splits. */
@@ -326,7 +328,16 @@ public final class Table {
                 .map(member ->
                         new RingUpdate.Endpoint(member.id(), member.info().kafka()))
                 .toList();
-        return new RingUpdate(since, ringVersion(), routes, endpoints);
+        return new RingUpdate(since, ringVersion(), routes, endpoints, liveWithoutRoutes());
+    }
+
+    private List<Integer> liveWithoutRoutes() {
+        Set<Integer> left = new LinkedHashSet<>();
+        members().stream().filter(Member::live).forEach(member -> left.add(member.id()));
+        for (int i = 0; i < partitions().size() && !left.isEmpty(); i++) {
+            left.remove(partitions().get(i).owner().node());
+        }
+        return List.copyOf(left);
     }
 
     private List<Partition> changedSince(long since) {

@@ -3,8 +3,11 @@ package io.cleave.core.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cleave.core.format.Formats;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.ring.Ring;
+import io.cleave.core.ring.RingUpdate;
 import io.cleave.core.ring.Route;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,6 +28,17 @@ class TableTest {
 
         assertThat(table.ringSince(1).routes()).containsExactly(new Route(moved.range(), 7, 2));
         assertThat(table.ringSince(0).routes()).hasSize(SHARES);
+    }
+
+    @Test
+    void aClientCanTellAnEmptyNodeFromAnEvictedOne() {
+        Table joined = after(SEEDED, new Change.PutMember(member(SOURCE, true)));
+        Table evicted = after(joined, new Change.PutMember(member(SOURCE, false)));
+
+        RingUpdate sent = Formats.RING_UPDATE.decode(Formats.RING_UPDATE.encode(joined.ringSince(0)));
+        assertThat(Ring.UNKNOWN.apply(sent).isLive(SOURCE.node())).isTrue();
+        assertThat(Ring.UNKNOWN.apply(evicted.ringSince(0)).isLive(SOURCE.node()))
+                .isFalse();
     }
 
     @Test

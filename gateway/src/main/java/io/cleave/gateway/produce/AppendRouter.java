@@ -135,7 +135,7 @@ public final class AppendRouter implements Activity {
             }
         }
         if (!stranded.isEmpty()) {
-            List.copyOf(stranded).forEach(this::abandonIfSilent);
+            List.copyOf(stranded).forEach(this::abandonIfEvicted);
         }
         if (!resting.isEmpty()) {
             transport.doubtRing();
@@ -203,8 +203,11 @@ public final class AppendRouter implements Activity {
                 || (queue.retries > 0 && now - queue.batches.get(0).production.arrivedAtNanos > SILENCE_TIMEOUT_NANOS);
     }
 
-    private void abandonIfSilent(PartitionQueue queue) {
-        if (queue.attempt != null && queue.attempt.transport.isSilent(queue.attempt.node)) {
+    /** A node that is only slow, which is why its partitions are moved, will still say what it has stored. */
+    private void abandonIfEvicted(PartitionQueue queue) {
+        if (queue.attempt != null
+                && !ring.isLive(queue.attempt.node)
+                && queue.attempt.transport.isSilent(queue.attempt.node)) {
             stranded.remove(queue);
             queue.abandonAttempt();
             advance(queue);

@@ -241,6 +241,25 @@ class AppendRouterTest {
     }
 
     @Test
+    void butNotForASlowOneThatHasGivenItsPartitionAway() {
+        for (boolean ownsAnother : List.of(true, false)) {
+            Rig rig = new Rig();
+            Write write = rig.new Producer(NOT_IDEMPOTENT).write(LOWER);
+            rig.pass(1);
+            rig.owners.arrive(0);
+            rig.owners.move(true, ownsAnother ? 0 : 1);
+            rig.owners.move(false, 2, ownsAnother ? List.of() : List.of(0));
+            rig.spreadRing();
+            rig.owners.silent.add(0);
+            rig.pass(1000);
+            rig.settle();
+
+            assertThat(write.error).isEqualTo(Errors.NONE);
+            assertThat(rig.owners.stored.get(LOWER)).containsExactly(write.value);
+        }
+    }
+
+    @Test
     void aStalledOwnersBatchesCannotFillTheMemory() {
         Rig rig = new Rig();
         rig.owners.silent.add(0);

@@ -70,10 +70,16 @@ public final class ModelOwners implements Clock {
         known = truth;
     }
 
+    /** A node that this leaves without a route counts as evicted. */
     void move(boolean upperHalf, int node) {
+        move(upperHalf, node, List.of());
+    }
+
+    void move(boolean upperHalf, int node, List<Integer> liveWithoutRoutes) {
         long version = truth.version() + 1;
         HashRange half = upperHalf ? new HashRange(0, Long.MAX_VALUE) : new HashRange(Long.MIN_VALUE, -1);
-        truth = truth.apply(new RingUpdate(0, version, List.of(new Route(half, node, version)), List.of()));
+        truth = truth.apply(
+                new RingUpdate(0, version, List.of(new Route(half, node, version)), List.of(), liveWithoutRoutes));
     }
 
     /** Returns whether the gateway's ring has changed. */
