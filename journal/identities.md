@@ -39,3 +39,23 @@ A node's own clients go the same way, which also serves those that have a home n
 - A client with an allowed certificate is admitted before its ApiVersions is read. Java sends that only once without SASL, and the check of which node it meant would have been lost.
 - Known keys stay valid while the provider is away. Refusing every new connection would have stalled the clients that are in, whenever a partition moved.
 - jose4j checks JWTs, as in Kafka's broker, and Kafka's own classes have SCRAM's messages and formulas. Its `ScramSaslServer` was tried first, and refused Debian's kcat, whose librdkafka repeats its nonce. Kafka's parser of OAUTHBEARER's message isn't used, and SCRAM's gets 512 bytes at most, since their patterns recurse on what a stranger sends.
+
+## In the simulation
+
+The decisions were first spread over classes with threads, files and the system's clock. They are now in `core/access`: `ProviderKeys` for signers, fetches and outages, `Proof` for expiry and renewal, `ValidTokens` for the way to a token, and `Admissions` for revocation.
+The cryptography, SASL's messages, SCRAM, lists of revoked certificates and gateways' vouchers stay outside, and only `CredentialsIT` and `IdentitiesIT` run them.
+
+One seed in eleven of the combined simulation has `CompanyClients`. They log in at any node and renew, while the provider rotates its keys and goes away, an operator changes their tokens, and the usual faults run.
+It passed at once, so safeguards were taken out in turn, with up to 1,000 seeds, of which 91 have logins. `server/planted-bugs` has the patches.
+
+| without | first seed that failed |
+| --- | ---: |
+| a new key makes the node ask the provider | 5 |
+| the keys stay through an outage | 16 |
+| a renewal is for the same identities | 16 |
+| a disallowed identity ends the account | 49 |
+| a withdrawn key ends its proofs | 71 |
+| another scope ends the account | 16 |
+| a revoked token isn't valid | none, since a revocation also empties the token's scope and identities; `KeysTest` asserts it |
+
+Settings, PEM files, lists of revocations and key sets were also tried as editors save them, in 81 variants. `TRUE` and `AUTO` were refused, and are now taken. A key of an unknown type is passed over, as RFC 7517 asks.

@@ -123,6 +123,15 @@ public final class ItemMap {
         unpacked[unpackedCount++] = hash;
     }
 
+    /** Ends a {@linkplain Topic#hold hold}. The topic needn't be here any more. */
+    public void release(Topic topic) {
+        topic.release();
+        ItemPage page = pages.seek(topic.hash());
+        if (pages.slot >= 0 && topic.equals(page.object(pages.slot))) {
+            enqueue(page, pages.slot);
+        }
+    }
+
     /** Packs the plain topics that are objects. Nobody may be using one, unless it is {@linkplain Topic#pin pinned}. */
     public void packIdle() {
         packLatest(unpackedCount);
@@ -385,6 +394,12 @@ public final class ItemMap {
 
     public long tombstones(HashRange range) {
         return sumOver(range, ItemPage::tombstones);
+    }
+
+    /** What a split's plan, pace and progress count: no tombstones, groups or transactional ids. */
+    public long topicCount(HashRange range) {
+        long live = sumOver(range, (page, from, to) -> to - from - page.tombstones(from, to) - page.groups(from, to));
+        return live - items(ItemKind.TRANSACTOR, range).size();
     }
 
     public long groupCount(HashRange range) {

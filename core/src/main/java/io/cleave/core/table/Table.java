@@ -136,8 +136,7 @@ public final class Table {
         if (tier == PackTiers.NONE) {
             return logRetention().ageMs();
         }
-        long limitMs = retention().reclaimAfterMs();
-        return Math.min(PackTiers.lifeMs(tier), limitMs == Retention.AUTOMATIC ? Long.MAX_VALUE : limitMs);
+        return Math.min(PackTiers.lifeMs(tier), retention().longestStayMs());
     }
 
     public Rounds rounds() {

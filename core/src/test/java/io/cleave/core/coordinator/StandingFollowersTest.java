@@ -64,8 +64,8 @@ class StandingFollowersTest {
         List<ScriptedCluster.Actor> founders = IntStream.range(0, 20)
                 .mapToObj(id -> new ScriptedCluster.Actor(id, Address.ANY_DISK, "m" + id % 5))
                 .toList();
-        ScriptedCluster stage =
-                new ScriptedCluster(founders, 20, FormatLevel.newest(), (int) (2 * ScriptedCluster.TOPICS));
+        ScriptedCluster stage = new ScriptedCluster(
+                founders, 20, FormatLevel.newest(), usual -> usual.followingFrom((int) (2 * ScriptedCluster.TOPICS)));
         long busy = stage.ownedBy(0).get(0).id();
         stage.growth.put(busy, 4L);
         stage.heatOf = each -> each.id() == busy ? 40_000 : each.owner().node() % 5 == 1 ? 0 : 500;
@@ -102,7 +102,11 @@ class StandingFollowersTest {
         List<ScriptedCluster.Actor> founders = IntStream.range(0, nodes)
                 .mapToObj(id -> new ScriptedCluster.Actor(id, Address.ANY_DISK, "m" + id))
                 .toList();
-        return new ScriptedCluster(founders, nodes, FormatLevel.newest(), (int) (2 * ScriptedCluster.TOPICS));
+        return new ScriptedCluster(
+                founders,
+                nodes,
+                FormatLevel.newest(),
+                usual -> usual.followingFrom((int) (2 * ScriptedCluster.TOPICS)));
     }
 
     private static List<Integer> followersOf(ScriptedCluster stage, int writer) {

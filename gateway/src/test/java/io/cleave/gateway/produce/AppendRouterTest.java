@@ -2,6 +2,7 @@ package io.cleave.gateway.produce;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.gateway.produce.Rig.Write;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.server.kafka.produce.ProduceApi;
 import io.cleave.server.kafka.produce.ProduceRequest;
@@ -28,9 +29,9 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class AppendRouterTest {
-    private static final int REQUEST_BYTES = 1000;
-    private static final long NOT_IDEMPOTENT = -1;
-    private static final String LOWER = topicWhere(hash -> hash < 0);
+    static final int REQUEST_BYTES = 1000;
+    static final long NOT_IDEMPOTENT = -1;
+    static final String LOWER = topicWhere(hash -> hash < 0);
     private static final String UPPER = topicWhere(hash -> hash >= 0);
     private static final List<Errors> REFUSALS =
             List.of(Errors.MESSAGE_TOO_LARGE, Errors.KAFKA_STORAGE_ERROR, Errors.NOT_ENOUGH_REPLICAS);
@@ -362,21 +363,6 @@ class AppendRouterTest {
                 .orElseThrow();
     }
 
-    private static final class Write {
-        final String topic;
-        final String value;
-
-        @Nullable
-        Errors error;
-
-        long offset;
-
-        Write(String topic, String value) {
-            this.topic = topic;
-            this.value = value;
-        }
-    }
-
     @Test
     void aCarrierThatWaitsHoldsUpNobodyElse() {
         Rig rig = new Rig();
@@ -419,91 +405,5 @@ class AppendRouterTest {
 
         assertThat(other.error).isEqualTo(Errors.NONE);
         assertThat(stuck.error).isNull();
-    }
-
-    private static final class Rig {
-        final ModelOwners owners = new ModelOwners();
-        final AtomicLong held = new AtomicLong();
-        final AppendRouter router = new AppendRouter(owners.transport(0), owners, held, 1000L * REQUEST_BYTES);
-
-        void pass(int millis) {
-            owners.nanos += TimeUnit.MILLISECONDS.toNanos(millis);
-            router.poll();
-        }
-
-        void spreadRing() {
-            if (owners.spreadRing()) {
-                router.ringChanged();
-            }
-        }
-
-        /** After a first batch has been stored, so many more come, each in time for another request. */
-        List<Write> writeOneByOne(Producer producer, int count) {
-            producer.write(LOWER);
-            settle();
-            for (int i = 0; i < count; i++) {
-                producer.write(LOWER);
-                pass(1);
-            }
-            return producer.writes.subList(1, count + 1);
-        }
-
-        void storeAndLoseTheAnswer() {
-            pass(1);
-            owners.arrive(0);
-            owners.disconnect(0);
-        }
-
-        void settle() {
-            spreadRing();
-            for (int round = 0; round < 100; round++) {
-                pass(10);
-                for (int link = 0; link < ModelOwners.ALL_LINKS; link++) {
-                    owners.arrive(link);
-                    owners.answer(link);
-                }
-            }
-        }
-
-        final class Producer {
-            final long id;
-            final List<Write> writes = new ArrayList<>();
-
-            Producer(long id) {
-                this.id = id;
-            }
-
-            Write write(String topic) {
-                return write(topic, 0);
-            }
-
-            Write write(String topic, long ageNanos) {
-                int sequence = (int) writes.stream()
-                        .filter(write -> write.topic.equals(topic))
-                        .count();
-                Write write = new Write(topic, id + "/" + writes.size());
-                writes.add(write);
-                SimpleRecord record = new SimpleRecord(write.value.getBytes(StandardCharsets.UTF_8));
-                MemoryRecords records = id == NOT_IDEMPOTENT
-                        ? MemoryRecords.withRecords(Compression.NONE, record)
-                        : MemoryRecords.withIdempotentRecords(Compression.NONE, id, (short) 0, sequence, record);
-                TopicProduceData data = new TopicProduceData()
-                        .setName(topic)
-                        .setPartitionData(List.of(new PartitionProduceData().setRecords(records)));
-                ProduceRequest request = ProduceRequests.of(data);
-                router.add(new PendingProduce(
-                        this, request, ProducerKind.OTHER, false, REQUEST_BYTES, owners.nanos - ageNanos, response -> {
-                            PartitionProduceResponse answer = response.responses()
-                                    .iterator()
-                                    .next()
-                                    .partitionResponses()
-                                    .get(0);
-                            assertThat(write.error).as("an earlier answer").isNull();
-                            write.error = Errors.forCode(answer.errorCode());
-                            write.offset = answer.baseOffset();
-                        }));
-                return write;
-            }
-        }
     }
 }

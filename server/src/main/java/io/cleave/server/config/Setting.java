@@ -22,7 +22,7 @@ public enum Setting {
             "",
             "HOST:PORT that other coordinators use, if not advertised.host and admin.port"),
     PEER_PORT("peer.port", Kind.NUMBER, "9630", "for other nodes and coordinators"),
-    METRICS_PORT("metrics.port", Kind.NUMBER, "9650", "for /metrics, /livez and /readyz"),
+    METRICS_PORT("metrics.port", Kind.NUMBER, "9650", "for /metrics, /livez, /readyz and /rollz"),
     /**
      * It cuts a node's buffers to a quarter or less, and skips the JIT warm-up. It is off because a busy node needs both.
      * Turn it on where dozens of processes share a machine. See journal/crowded-machine.md; it wasn't timed by itself.
@@ -73,6 +73,15 @@ public enum Setting {
             "",
             "a properties file of settings for BookKeeper's client, which override Cleave's choices"),
 
+    OBJECTS_URL(
+            "objects.url",
+            Kind.TEXT,
+            "",
+            "an S3-compatible bucket for old records, the same on every node; they stay on the disks if it is empty"),
+    OBJECTS_REGION("objects.region", Kind.TEXT, "us-east-1", "the bucket's region"),
+    OBJECTS_CREDENTIALS(
+            "objects.credentials", Kind.TEXT, null, "a file with aws_access_key_id and aws_secret_access_key"),
+
     NODE_ID("node.id", Kind.NUMBER, null, "0 to 65535, different for every node"),
     NODE_MACHINE("node.machine", Kind.TEXT, "", "the failure domain; the advertised host if empty"),
     NODE_ZONE("node.zone", Kind.TEXT, "", "a group of machines that can fail together; copies go to different zones"),
@@ -91,7 +100,7 @@ public enum Setting {
     RELAY_ABOVE(
             "relay.above",
             Kind.NUMBER,
-            "10000",
+            "25000",
             "appends a second, in small requests from many writers, above which a node has other nodes gather them; 0 is never"),
     REPAIR_DELAY("repair.delay", Kind.DURATION, "60s", "how long a node may be away before its copies are made again"),
     REPAIR_RATE(
@@ -164,7 +173,11 @@ public enum Setting {
             Kind.TEXT,
             null,
             "HOST:PORT of every store member, with commas; a member also uses the three ports after its own"),
-    STORE_ID("store.id", Kind.NUMBER, null, "this member's place in store.members, from 1"),
+    STORE_ID(
+            "store.id",
+            Kind.NUMBER,
+            null,
+            "this member's place in store.members, from 1; with auto, that of its advertised host, and no store role if that isn't listed"),
     STORE_AUTHORITY(
             "store.authority",
             Kind.TEXT,

@@ -107,7 +107,7 @@ final class Rewrites {
     }
 
     boolean writesPacks() {
-        return limits.packs() && state.log.formatLevel() >= FormatLevel.EIGHTH;
+        return limits.packs() && state.log.formatLevel() >= FormatLevel.NINTH;
     }
 
     boolean isAwaited() {
@@ -120,7 +120,7 @@ final class Rewrites {
     }
 
     void start(Topic topic, RewritePlan plan, Listener listener) {
-        topic.pin();
+        topic.hold();
         long bytes = plan.heapBytes(limits);
         agedEntries = running.isEmpty() && !agedEntries.isEmpty() ? new ConcurrentHashMap<>() : agedEntries;
         heapBytes += bytes;
@@ -142,21 +142,26 @@ final class Rewrites {
                                     site.sound.values().removeIf(CompletableFuture::isCompletedExceptionally);
                                 }
                                 listener.ended(topic, site.bytesWritten, failure);
+                                state.topics.release(topic);
                             }),
                             environment.mailbox());
         });
     }
 
     /** A search after a loss must find a thinned topic's blocks in the order in which they were written, which takes one log. */
+    static boolean fitsPacks(Topic topic) {
+        Archive archive = topic.archive();
+        return !topic.settings().compacts()
+                && (archive == null || archive.cleaned().thinnedTo() == 0);
+    }
+
     private PackRules rulesFor(Topic topic) {
         Table table = state.table();
-        Archive archive = topic.archive();
         boolean mayPack = writesPacks()
                 && !state.log.isOutOfSpace()
                 && !packs.isOutOfSpace()
                 && table.retention().leavesTimeForPacks(table.logRetention().ageMs())
-                && !topic.settings().compacts()
-                && (archive == null || archive.cleaned().thinnedTo() == 0);
+                && fitsPacks(topic);
         return mayPack
                 ? new PackRules(
                         table.logRetention().ageMs(), store.keeping.retentionMsOf(topic), TopicRetention.agesOf(topic))

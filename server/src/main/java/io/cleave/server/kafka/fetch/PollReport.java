@@ -38,14 +38,21 @@ record PollReport(
 
     /** @param whole whether every topic that it leaves out is known to be unchanged */
     void send(Collection<PollResult> findings, boolean incremental, boolean whole) {
+        if (!mode.isForGateway() && request.client().isToldOfGaps()) {
+            findings.forEach(PollResult::tellOfLoss);
+        }
+        if (session.movesByItself()
+                && request.version() == LiveAnswer.VERSION
+                && incremental
+                && !holdsRefusals()
+                && LiveAnswer.canHold(findings)) {
+            sendLive(findings);
+            return;
+        }
         boolean redirected = findings.stream().anyMatch(PollResult::isElsewhere)
                 && api.ringUpdates().attach(request, response);
         List<Delivery> deliveries = new ArrayList<>(findings.size());
-        boolean tellsOfLosses = !mode.isForGateway() && request.client().isToldOfGaps();
         for (PollResult finding : findings) {
-            if (tellsOfLosses) {
-                finding.tellOfLoss();
-            }
             boolean isLeftOut = incremental && !finding.cursor().isWorthSending(finding);
             finding.cursor().reported(finding);
             if (isLeftOut) {
@@ -70,6 +77,31 @@ record PollReport(
             response.unknownTaggedFields().add(new RawTaggedField(Tags.PARTIAL_FETCH, new byte[0]));
         }
         request.answer(FetchMessages.groupedByTopic(response));
+        if (!deliveries.isEmpty()) {
+            api.broker().delivered(deliveries);
+        }
+    }
+
+    private void sendLive(Collection<PollResult> findings) {
+        List<PollResult> served = new ArrayList<>(findings.size());
+        List<Delivery> deliveries = new ArrayList<>(findings.size());
+        for (PollResult finding : findings) {
+            finding.cursor().reported(finding);
+            if (finding.hasRecords()) {
+                served.add(finding);
+                deliveries.add(finding.delivery());
+            } else {
+                session.enqueue(finding.cursor());
+            }
+        }
+        for (PollResult finding : served) {
+            if (finding.cursor().movePast(finding)) {
+                session.enqueue(finding.cursor());
+            }
+        }
+        LiveAnswer answer = new LiveAnswer(session.id(), served);
+        api.destinations().attach(answer);
+        request.answer(answer);
         if (!deliveries.isEmpty()) {
             api.broker().delivered(deliveries);
         }
