@@ -2,30 +2,18 @@ package io.cleave.gateway.produce;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cleave.gateway.produce.Rig.Write;
 import io.cleave.core.ring.TopicNames;
+import io.cleave.gateway.produce.Rig.Write;
 import io.cleave.server.kafka.produce.ProduceApi;
-import io.cleave.server.kafka.produce.ProduceRequest;
-import io.cleave.server.kafka.produce.ProducerKind;
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
-import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
-import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class AppendRouterTest {
