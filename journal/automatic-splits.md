@@ -58,3 +58,8 @@ warmth starts the wait again, and the same test makes two splits and one merge.
 - Streaks and regrets live in the lease holder's memory. A successor starts counting again, which only delays it.
 - A topic's rate is an average over about 5 s. One that has just become busy is underrated, and may be isolated once
   when nothing needed doing.
+
+## A new piece looked like a surge
+
+A partition's average load began at nothing, so for 15 s after a split each piece seemed to have risen sharply, and a second over the limit split it again. `SelfManagementTest` found that, once other changes had given it
+a piece whose load lay just under the limit. A piece's average now begins at its share of what its parent last had.

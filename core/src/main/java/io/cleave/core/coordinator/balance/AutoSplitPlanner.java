@@ -9,8 +9,10 @@ import io.cleave.core.coordinator.state.PartitionLoads;
 import io.cleave.core.coordinator.state.SplitEdits;
 import io.cleave.core.coordinator.state.TableIndex;
 import io.cleave.core.protocol.Control.PartitionLoad;
+import io.cleave.core.table.Child;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Partition;
+import io.cleave.core.table.Phase;
 import io.cleave.core.table.Policy;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
@@ -61,6 +63,7 @@ final class AutoSplitPlanner {
         Table table = index.table();
         Policy policy = table.policy();
         streaks.follow(index);
+        inheritTrends(table);
         trends.keySet().removeIf(id -> index.partition(id) == null);
         table.partitions().forEach(each -> trendOf(each).add(heatOf(each), passedMs));
         reports.keySet().removeIf(id -> index.partition(id) == null || !isHot(index.existing(id), policy));
@@ -89,6 +92,16 @@ final class AutoSplitPlanner {
         return hot.stream()
                 .map(each -> judge(each, index, placement, destinations))
                 .toList();
+    }
+
+    private void inheritTrends(Table table) {
+        for (Split split : table.splits()) {
+            LoadTrend parent = split.kind() == Split.Kind.SPLIT ? trends.get(split.parent()) : null;
+            double all = split.children().stream().mapToDouble(Child::load).sum();
+            if (parent != null && all > 0 && (split.phase() == Phase.CUTOVER || split.phase() == Phase.DONE)) {
+                split.children().forEach(child -> trends.put(child.partition(), parent.ofPiece(child.load() / all)));
+            }
+        }
     }
 
     private PolicyVerdict judge(Partition partition, TableIndex index, Placement placement, List<Member> destinations) {

@@ -27,6 +27,13 @@ final class LoadTrend {
 
     private double earlierSlope;
 
+    /** For a piece with that share of the load. What it was split for is no rise of its own. */
+    LoadTrend ofPiece(double share) {
+        LoadTrend piece = new LoadTrend();
+        piece.average = share * latest;
+        return piece;
+    }
+
     void add(double appendsPerSecond, long passedMs) {
         climbingMs = appendsPerSecond > CLIMBING * previous ? climbingMs + Math.min(passedMs, STEP_MS) : 0;
         previous = latest;
