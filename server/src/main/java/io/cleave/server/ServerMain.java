@@ -168,7 +168,7 @@ public final class ServerMain {
                 NodeRole role = keep(NodeRole.start(process));
                 node = role;
                 watchdog.watchNode(role::execute);
-                Sentinel.start(config.number(Setting.KAFKA_PORT), config.duration(Setting.NODE_TIMEOUT));
+                keep(Sentinel.start(config.number(Setting.KAFKA_PORT), config.duration(Setting.NODE_TIMEOUT)));
                 monitor.started(nameOf(Role.NODE), role);
             }
             if (roles.contains(Role.COORDINATOR)) {

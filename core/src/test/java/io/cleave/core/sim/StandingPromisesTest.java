@@ -5,6 +5,7 @@ import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.metrics.NodeLatencies;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.protocol.Carried;
 import io.cleave.core.protocol.TopicOrder;
@@ -241,6 +242,24 @@ class StandingPromisesTest {
 
             assertThat(told).extracting(Appended::outcome).containsExactly(Outcome.OK, Outcome.OK);
             assertThat(p.clients.read(p.number)).hasSize(3);
+        });
+    }
+
+    /** Or the policy would move the carrier's partition, which then has to ask every member again. */
+    @Test
+    void aWaitForAMemberDoesNotCountAsTheCarriersQueue() {
+        Pair.run(p -> {
+            List<NodeLatencies> measured = new ArrayList<>();
+            p.s.ownerOf(CARRIER.topic()).call(node -> measured.add(node.latencies()));
+            List<Appended> told = new ArrayList<>();
+            p.hold(packet -> packet.message() instanceof Carried.Errands);
+            p.send(told::add);
+            p.s.world.runFor(SECOND);
+            p.s.loseNothing();
+            p.s.await("the batch is answered", () -> !told.isEmpty());
+
+            assertThat(measured.get(0).appends().sumSeconds()).isGreaterThan(1);
+            assertThat(measured.get(0).queue().sumSeconds()).isLessThan(0.1);
         });
     }
 

@@ -17,8 +17,8 @@ final class Divider {
     private static final long HEAP_BYTES_PER_TASK = 1 << 20;
     private static final int MAX_BATCHES_PER_TASK = 256;
 
-    /** It takes less time to divide so much than to wake another thread. */
-    private static final int SMALL_BYTES = 4 << 10;
+    /** A full batch of Java's producer. Dividing it here takes less time than the carrier's other batches would wait for another thread. */
+    private static final int SMALL_BYTES = 16 << 10;
 
     private final NodeEnvironment environment;
 

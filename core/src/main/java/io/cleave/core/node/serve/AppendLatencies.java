@@ -31,7 +31,7 @@ public final class AppendLatencies {
     }
 
     /** This is on every append's path, and allocates nothing. */
-    void answered(List<Append> appends, List<Appended> results, long nanos) {
+    void answered(List<Append> appends, List<Appended> results, long nanos, long queuedNanos) {
         LocalPartition local = null;
         long records = 0;
         for (int i = 0; i < appends.size(); i++) {
@@ -47,7 +47,7 @@ public final class AppendLatencies {
             }
         }
         totals.appends().record(nanos, records);
-        totals.queue().record(Math.max(0, nanos - state.log.lastWriteNanos()), records);
+        totals.queue().record(Math.max(0, queuedNanos), records);
     }
 
     /** Ends the interval of each partition that has gone, or whose split has opened or ended. */

@@ -74,6 +74,9 @@ public final class RequestHandler {
             state.topics.prefetch(appends);
         }
         submit(new ClientRequest<>(ringVersion, environment.clock().nanos(), appends, REFUSED_APPEND, answer) {
+            /** If it has a carrier's batch. The rest of its wait is for other nodes, and mustn't make this one seem behind. */
+            private long queuedNanos = -1;
+
             @Override
             boolean hasAppends() {
                 return true;
@@ -96,6 +99,9 @@ public final class RequestHandler {
                     recoder.add(append, found, ringVersion, answerLater());
                     return deposed();
                 }
+                if (found != null && !found.settings().mayBeMember()) {
+                    queuedNanos = Math.max(0, nowNanos - arrivedAtNanos);
+                }
                 return accept(append, found, local, this);
             }
 
@@ -117,8 +123,9 @@ public final class RequestHandler {
             void answering(List<Appended> results) {
                 // Whichever of the two let the answer go has just read the clock, which costs more than the rest of
                 // this.
-                long answeredAtNanos = Math.max(nowNanos, state.log.lastDurableNanos());
-                latencies.answered(appends, results, answeredAtNanos - arrivedAtNanos);
+                long nanos = Math.max(nowNanos, state.log.lastDurableNanos()) - arrivedAtNanos;
+                latencies.answered(
+                        appends, results, nanos, queuedNanos < 0 ? nanos - state.log.lastWriteNanos() : queuedNanos);
             }
         });
     }

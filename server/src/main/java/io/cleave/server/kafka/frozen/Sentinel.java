@@ -15,14 +15,17 @@ import org.slf4j.LoggerFactory;
  * A child process that runs {@link ClientRelease} when this one has frozen. The kernel keeps a frozen process's connections open, and
  * Kafka's clients wait on them for their whole timeout. It is a shell, since a second JVM would take 30 MB all the time.
  */
-public final class Sentinel {
+public final class Sentinel implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Sentinel.class);
     private static final Duration BEAT = Duration.ofMillis(200);
     private static final Duration ROUND = Duration.ofMillis(250);
     private static final Duration LEAST_PATIENCE = Duration.ofSeconds(1);
     private static final Path PTRACE_RULES = Path.of("/proc/sys/kernel/yama");
 
-    /** It counts rounds, so a pause of the whole machine counts as one. It ends with its input, and so with this process. */
+    /**
+     * It counts rounds, so a pause of the whole machine counts as one. It ends with its input, and so with this process. One that has died
+     * loses its program first, and its input only once its memory has been freed.
+     */
     private static final String SCRIPT = """
             trap '' INT TERM HUP
             round=$1 most=$2 silent=0
@@ -30,18 +33,28 @@ public final class Sentinel {
             while :; do
               if read -r -t "$round"; then silent=0
               elif (($? <= 128)); then exit
-              elif ((++silent == most)); then "$@" || exit; silent=0
+              elif ((++silent == most)); then [ -e "/proc/$PPID/exe" ] && "$@" || exit; silent=0
               fi
             done
             """;
 
-    private Sentinel() {}
+    private final Thread thread;
+
+    private Sentinel(Thread thread) {
+        this.thread = thread;
+    }
 
     /** It needs Linux, and does nothing elsewhere. */
-    public static void start(int kafkaPort, Duration nodeTimeout) {
+    public static Sentinel start(int kafkaPort, Duration nodeTimeout) {
         Thread thread = new Thread(() -> run(kafkaPort, nodeTimeout), "sentinel");
         thread.setDaemon(true);
         thread.start();
+        return new Sentinel(thread);
+    }
+
+    @Override
+    public void close() {
+        thread.interrupt();
     }
 
     private static void run(int kafkaPort, Duration nodeTimeout) {
@@ -56,13 +69,16 @@ public final class Sentinel {
                 System.setProperty("jna.tmpdir", unpackIn);
                 Kernel.shareSocketsWith(shell.pid());
             }
-            OutputStream beats = shell.getOutputStream();
-            while (true) {
-                beats.write('\n');
-                beats.flush();
-                Thread.sleep(BEAT.toMillis());
+            try (OutputStream beats = shell.getOutputStream()) {
+                while (true) {
+                    beats.write('\n');
+                    beats.flush();
+                    Thread.sleep(BEAT.toMillis());
+                }
             }
-        } catch (IOException | InterruptedException | UnsatisfiedLinkError e) {
+        } catch (InterruptedException closed) {
+            // The shell ends with its input.
+        } catch (IOException | UnsatisfiedLinkError e) {
             LOG.warn(
                     "the sentinel has ended, so if this process freezes, its clients wait for their timeouts: {}",
                     e.toString());
