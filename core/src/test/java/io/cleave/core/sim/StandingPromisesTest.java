@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.metrics.NodeLatencies;
+import io.cleave.core.node.Node;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.protocol.Carried;
 import io.cleave.core.protocol.TopicOrder;
@@ -250,7 +251,7 @@ class StandingPromisesTest {
     void aWaitForAMemberDoesNotCountAsTheCarriersQueue() {
         Pair.run(p -> {
             List<NodeLatencies> measured = new ArrayList<>();
-            p.s.ownerOf(CARRIER.topic()).call(node -> measured.add(node.latencies()));
+            p.s.ownerOf(CARRIER.topic()).call(node -> measured.add(((Node) node).latencies()));
             List<Appended> told = new ArrayList<>();
             p.hold(packet -> packet.message() instanceof Carried.Errands);
             p.send(told::add);
