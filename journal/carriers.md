@@ -65,3 +65,43 @@ Each safeguard was taken out in turn.
 | the revocation before an empty member goes | no | yes |
 
 Errands and a carrier's own writes now also wait for the log's linger as appends do, instead of hurrying it, and small plain batches are divided on the node's thread.
+
+## Where the time goes
+
+`stock-hot-split` ran cut to 26 s, with a trace of each stage, on a machine of 32 virtual cores that ran nothing else. Two runs had [the changes to the sweeps](feeds.md#why-waits-rose-at-a-split) and to the courier's pauses, and two hadn't. All **missed** the targets.
+
+| build | core-seconds withheld by the host | behind after the warm-up, s | worst second from the split on, ms | readers', ms | median, ms | server cores | splits | moves |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| before | 36 | 10.9 | 84 | 107 | 31 | 15.2 | 7 | 49 |
+| after | 197 | 11.1 | 3,310 | 3,326 | 44 | 14.0 | 5 | 11 |
+| before | 132 | 3.1 | 118 | 139 | 24 | 14.6 | 5 | 13 |
+| after | 157 | 13.6 | 5,374 | 5,407 | 39 | 13.7 | 7 | 14 |
+
+The later build's runs were worse. They hadn't worked off the warm-up's backlog when the split came, so their worst second says nothing about the split. Their logs' writes took 3.0 and 3.9 ms against 1.9, which these changes don't touch.
+
+The third run's stages, over six seconds before its last split, in ms:
+
+| stage | median | p99 |
+| --- | ---: | ---: |
+| from the batch's arrival until it is stored, with any questions to members | 0.1 | 15 |
+| the carrier's write | 2.9 | 8 |
+| from then until all members have confirmed | 7.2 | 23 |
+| of that, one message's round trip | 5.4 | 17 |
+| of that, the member's write | 3.0 | 8 |
+| in all, at the node | 11.5 | 35 |
+
+**The median of 10 ms is out of this design's reach here.** The producer's linger and two writes in a row make 11 ms. Writing both at once would need the members to stage their parts, and an heir to ask the carrier about them.
+
+**The machine is nearly full, of small messages.** The producers sent 21,000 requests a second with 27,000 batches, of under two records each. Those made 17,000 messages of errands, and 43,000 between peers in all. The nodes' threads took 3.9 cores,
+the peers' 2.7, the ports' 2.3, the bookies' 1.8 and the compilers 1.1 to 2.4. With the load's own, 22 of the 32 were busy, and threads often waited for a core for longer than they ran. On a starved machine, where everything gathers into larger messages, the servers took 6 cores for the same records.
+
+**The backlog is one producer's.** The busiest topic has 8% of the records, and Java's producer has at most five batches of 16 KB under way to its partition. So it falls behind whenever an answer takes over 50 ms, as in the warm-up, and it caught up by only 0.7 s a second.
+
+The runs showed two more causes. Both were mended afterwards.
+
+- **The policy took carriers' owners for being behind.** The time in an owner's queue included a batch's wait for its members, which are elsewhere. That is the likely cause of the unasked splits, and a carrier's partition that moves has to ask all its members again. The queue now ends when the carrier takes the batch.
+- **A full batch of 16 KB was divided on another thread,** which it shares with followers' replays, and that carrier's later batches queued behind it. It is now divided in place.
+
+The courier's pause used to double with every errand that was put off, so the last of a move's many could wait for up to 50 ms. It is now a quarter of the time for which errands have kept being put off.
+
+What is left in the p99 is partly new members. Each needs three writes in a row before its batch is stored, and holds up its carrier's partition meanwhile. Letting other producers' batches overtake it wasn't built, since `PromiseRecalls` counts on that order.

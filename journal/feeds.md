@@ -75,3 +75,17 @@ A message of its own for that was rejected: an owner that sends nothing for 250 
 With the check that all members are still served taken out, 11 of 38 seeds of `FeedSimulationTest` repeated records.
 
 A node's offers now also begin together, in rounds. Each partition's feeder used to keep its own time, and so had a proof, a read and a message of its own.
+
+## Why waits rose at a split
+
+The sweep for unfed members began again whenever a range was new to it, and a split makes all its children new. So at a cutover the source went through both children's topics, and the destination through its own.
+`Enrolment` had a second sweep that did the same. Each took 1,024 topics in a turn, unpacked them all, and rested for a millisecond at most, while clients get one millisecond of a turn. That was found by reading.
+
+| change | what it saves in `stock-hot-split`, by counting |
+| --- | --- |
+| A range that lies within a swept one of the same tenure counts as swept. | up to 100,000 visits at the source |
+| `Enrolment` sweeps only if the feeders' own sweep may pause. | 25,000 at the destination |
+| A sweep takes 256 topics, and rests for twice as long as that took. | The destination's other 25,000 take a third of its thread. A quiet member that was unfed at the cutover waits longer. |
+| A member stays unpacked from its delivery until its offer is taken. | One of two packings and unpackings. Packing took 13% of the hot owner's thread in a profile, and unpacking 4%. |
+
+[The timed runs](carriers.md#where-the-time-goes) were too disturbed to show a gain.

@@ -26,6 +26,20 @@ The helper that waits is a shell, which gets a byte five times a second. A JVM f
 - **It doesn't ask whether the node has been evicted.** That would need the cluster's keys and TLS in a JVM that has 0.3 s to start. It waits for `node.timeout` instead. If the node keeps its partitions after all, as when the store is away,
   its clients have seen what a crash shows them: a producer without idempotence may repeat or fail what was under way, and one with `acks=0` loses what was unread.
 
+- **A process that has died keeps its pipes until its memory has been freed,** which can outlast the timeout. A run's folder couldn't be deleted after 30 nodes had stopped, perhaps since a helper had started and unpacked its library there.
+  The shell now starts none once the process has lost its program, and a server that stops ends its shell first.
+
+## Measurements
+
+`workloads/extra/librdkafka-waits` froze an owner's process for 12 s, among 12 nodes on a machine that ran nothing else. Each row is one run.
+
+| build | the longest wait of two producers and a reader, s | records repeated or out of order |
+| --- | --- | ---: |
+| before | 12.6 to 13.0 | 144 |
+| after | 1.75 | 0 |
+
+On a crowded machine with five nodes it was 1.7 s, and three records were repeated, as after a crash. At a load average of 120, Java's producer waited 2.2 s.
+
 ## What it can't do
 
 A machine, a container or a control group that is frozen as a whole has its helper frozen too. Docker's default profile forbids the call without `CAP_SYS_PTRACE`, and the helper then says so and ends.

@@ -98,7 +98,38 @@ In the last run the worst second's waits were the load generator's: it was 34 to
 
 On the first form of the new hand-over, `PassingSimulationTest` failed 12 of 29 seeds, since a destination that had its seal never served. On the form that became the default, 200 seeds passed.
 
+## Readers
+
+A stock consumer has one fetch under way at each node. If that one waits for quiet topics at the destination, the consumer can't ask there for the topics that have moved, for up to 500 ms. That was found by reading.
+An arrival now ends such waits, and the next ones last for half the time since then. A fixed short wait was rejected, since a thousand consumers would poll at that rate for all its length.
+
+`stock-split` showed no gain, since its readers' fetches are short anyway. librdkafka's consumer waited 570 ms in a typical move, with the change and without.
+As far as we remember, it backs off for `fetch.error.backoff.ms` after any partition's error, which is 500 ms, so it would do the same on Kafka. Hiding that would take passing fetches on too, which wasn't built.
+
+## Where the split's second goes now
+
+`stock-split` ran with `duration=20s` and a trace of each stage, on a machine of 32 virtual cores that ran nothing else. Each row is one run, in ms. The second has the change for readers.
+
+| worst second | longest wait | readers' worst second | median | p99 before the split |
+| ---: | ---: | ---: | ---: | ---: |
+| 28.9 | 37 | 44 | 6.4 | 10 to 15 |
+| 31.0 | 42 | 59 | 6.6 | 11 to 14 |
+
+**The target of 20 ms is missed.** The producer's linger is 5 ms of every wait. At the nodes, the slowest twentieth took 2 to 4 ms before the split. It took 25 ms in the first 50 ms after the cutover, 10 to 26 ms for up to 300 ms more, and then 5 to 7.
+Most of that was the trip to the destination, which took 7 to 20 ms while its log's writes took 3 to 5. In those moments the optimising compilers of three or four nodes each had most of a core, and 17 to 20 cores were busy.
+
+Several trips at once for each lane were considered and not built. A request waits for all its batches, and a busy partition has only one group under way, so little would be gained.
+
+## librdkafka at 12 nodes
+
+`workloads/extra/librdkafka-waits` ran once with five moves, on the same machine. The typical move's longest wait was 32 ms for a default producer. One that refreshes its metadata every 1.5 s, and so turns during the run, had 94 ms with
+the earlier build and 116 with the later. Those figures include up to 10 ms that the script then took to notice an answer. The turn costs the 75 ms of the one clock.
+
+## Other clients
+
+kafka-python 2.1.1 and 2.3.0 wrote and read 4,500 records each through ten moves, with their default settings, and their groups didn't rebalance. kafka-go and franz-go still couldn't be installed.
+
 ## What comes next
 
-1. Repeat that measurement, once the generator keeps up.
-2. Time librdkafka on 12 and 30 nodes. Try TLS, a saturating producer, many producers with one id, and an upgrade. kafka-python 2.3 has been tested only with requests like its own.
+1. Try TLS, a saturating producer, many producers with one id, and an upgrade.
+2. Find what the compilers take up at a cutover, and rehearse that too.
