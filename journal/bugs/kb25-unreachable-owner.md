@@ -17,4 +17,4 @@ Evicting on a client's word would let one cut-off or hostile client evict every 
 **Home nodes were considered** for the second case, since they forward. But a node must know that a client can't reach the owner, and such a client sends other nodes only the Metadata requests that a healthy one sends.
 Routing every client would cost each a hop, and a client whose home is the unreachable node would then lose all its partitions instead of some. A home also reaches owners at their advertised addresses, so it can't mend a wrong one.
 
-Known issue: A direct client waits for its own timeout at an owner whose whole machine or container is frozen or cut off, or whose process is frozen where its sentinel can't work. A node that only clients can't reach keeps its partitions, and the clients of which it is the home, while the status is healthy. Use a gateway for the first, and drain the node for the second.
+Known issue: A direct client waits for its own timeout at an owner whose whole machine or container is frozen or cut off. A node that only clients can't reach keeps its partitions, and the clients of which it is the home, while the status is healthy. Use a gateway for the first, and drain the node for the second.
