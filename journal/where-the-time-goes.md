@@ -2,6 +2,10 @@
 
 This file gets a table for the main job at full size before each round of speed work, and after each big change. The newest comes first.
 
+## With spare nodes as the default
+
+**The question.** Do the default settings keep the gain, now that the lab splits the busiest piece? And what does the loss of a zone cost among 400 nodes, which has never been run?
+
 ## Without the relay's hop, and with one owner on each machine
 
 **The question.** Hot partitions are now divided until they need no relay, and seven of a machine's eight nodes can stand by. What does each do to the worst second, the servers' cores and the restart?
