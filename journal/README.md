@@ -16,10 +16,10 @@ the rejected designs that they held are gone.
 | operating | [status, alerts and a quiet start](monitoring.md), [the console and the commands](console-and-commands.md) |
 | upgrades | [formats that can change](formats.md), [the second level and the frozen folders](format-level-2.md), [no longer running beside older builds](older-builds.md) |
 | the code | [names and layout](names-and-layout.md), [halving the manual](halving-the-manual.md) |
-| clients | [the protocol](client-protocol.md), [the Java client](client.md), [the gateway](gateway.md), [limits that locked stock clients out](stock-client-limits.md), [carriers](carriers.md), [feeds](feeds.md), [transactions](transactions.md), [their participants](participants.md), [ends through a gateway](ends-through-a-gateway.md), [readers](readers.md), [reading a backlog](catch-up-reads.md), [consumer groups](consumer-groups.md), [their newer protocol](consumer-protocol.md), [other people's clients](other-clients.md), [playing against Kafka](playing-against-kafka.md), [topic partitions and ids](topic-partitions.md), [listing topics](listing-topics.md), [listing groups](listing-groups.md), [metadata in an outage](metadata-in-an-outage.md), [access control](access-control.md), [tenants](tenants.md), [a company's identities](identities.md), [unauthenticated connections](unauthenticated-connections.md), [orchestrators](orchestrators.md) |
+| clients | [the protocol](client-protocol.md), [the Java client](client.md), [the gateway](gateway.md), [a frozen process's clients](frozen-processes.md), [limits that locked stock clients out](stock-client-limits.md), [carriers](carriers.md), [feeds](feeds.md), [transactions](transactions.md), [their participants](participants.md), [ends through a gateway](ends-through-a-gateway.md), [readers](readers.md), [reading a backlog](catch-up-reads.md), [consumer groups](consumer-groups.md), [their newer protocol](consumer-protocol.md), [other people's clients](other-clients.md), [playing against Kafka](playing-against-kafka.md), [topic partitions and ids](topic-partitions.md), [listing topics](listing-topics.md), [listing groups](listing-groups.md), [metadata in an outage](metadata-in-an-outage.md), [access control](access-control.md), [tenants](tenants.md), [a company's identities](identities.md), [unauthenticated connections](unauthenticated-connections.md), [orchestrators](orchestrators.md) |
 | speed | [plain topics as bytes](packed-topics.md), [crowds of producers](crowds-of-producers.md), [the baseline](baseline.md), [the comparison with Kafka and Pulsar](comparison.md), [what made writers wait](tail-latency.md), [untidy traffic and owners short of CPU](untidy-traffic.md), [appends that travel alone](lone-appends.md), [higher rates](higher-rates.md), [half a million a second](half-a-million-a-second.md), [400 nodes on many machines](scale.md) and [on one](crowded-machine.md), [a cutover among them](cutover-at-scale.md), [one with no core to spare](cold-destination.md), [losing the hot machine](hot-machine-loss.md), [one that touches two nodes](route-versions.md), [from the client to the owner](client-to-owner.md), [what a split's worst second waits for](worst-second.md) |
 | timed runs | [figures of many commits](figures-of-many-commits.md), [where the time goes at full size](where-the-time-goes.md), [restarting quickly](restarting-quickly.md), [the append path's targets, and what is in the way](append-targets.md), [what the fixes for correctness cost](cost-of-the-fixes.md), [on one machine](runs-on-one-machine.md), [on many](runs-at-scale.md), [figures that were replaced](earlier-figures.md) |
-| checking | [the simulator](simulator.md), [the log in the simulator](log-simulator.md), [operators' procedures in it](simulating-procedures.md), [the checker](checker.md), [the lab's faults](lab-faults.md), [its tables of time](tables-of-time.md), [whether the checks can fail](safeguards.md), [the audit](audit.md), [the closing audit](closing-audit.md), [a record of every client under faults](record-of-every-client.md), [hostile input](fuzzing.md), [steady tests](steady-tests.md), [a model's independent review of changed checks](reviews-of-changed-checks.md), [the build's time and its failures](build-time.md), [the closing checks](closing-checks.md), [independent checks of transactions and hidden moves](independent-checks.md), [of groups, families and packs](checks-of-groups-and-packs.md) |
+| checking | [the simulator](simulator.md), [the log in the simulator](log-simulator.md), [operators' procedures in it](simulating-procedures.md), [the checker](checker.md), [a record under faults](record-under-faults.md), [the lab's faults](lab-faults.md), [its tables of time](tables-of-time.md), [whether the checks can fail](safeguards.md), [the audit](audit.md), [the closing audit](closing-audit.md), [a record of every client under faults](record-of-every-client.md), [hostile input](fuzzing.md), [steady tests](steady-tests.md), [a model's independent review of changed checks](reviews-of-changed-checks.md), [the build's time and its failures](build-time.md), [the closing checks](closing-checks.md), [independent checks of transactions and hidden moves](independent-checks.md), [of groups, families and packs](checks-of-groups-and-packs.md) |
 
 ## Bugs
 
@@ -55,7 +55,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Java's idempotent producer stores records twice when a batch fails just as its delivery timeout ends](bugs/java-timeout-stores-twice.md) | partly fixed |
 | [A send of kafkajs's that repeats another's numbers and contents is stored only once](bugs/kafkajs-same-contents.md) | open |
 | [An older client writes to another cluster that has taken its cluster's address](bugs/kb14-another-cluster-at-the-address.md) | open |
-| [Appends wait for an owner that their client can't reach](bugs/kb25-unreachable-owner.md) | open |
+| [Appends wait for an owner that their client can't reach](bugs/kb25-unreachable-owner.md) | partly fixed |
 | [A record that is too large can make librdkafka's idempotent producer store other records twice](bugs/large-record-duplicates-rdkafka.md) | partly fixed |
 | [librdkafka's repeat of an older commit undid a confirmed one](bugs/rdkafka-repeats-older-commit.md) | partly fixed |
 | [librdkafka's idempotent producer stores records twice once any of its records has timed out](bugs/rdkafka-timeout-stores-twice.md) | partly fixed |
@@ -472,6 +472,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [On full disks a feed's member couldn't be deleted](bugs/full-disks-keep-fed-member.md) | fixed |
 | [An ordinary large batch ended a node that had a large group](bugs/full-group-and-large-batch.md) | fixed |
 | [When an owner failed, a gateway stored a connection's later batches ahead of an earlier one](bugs/gateway-reorders-in-failover.md) | fixed |
+| [A move from a slow node made producers behind a gateway or a home store records twice](bugs/gateway-gives-up-on-slow-source.md) | fixed |
 | [A gateway's own repeat undid another client's commit](bugs/gateway-repeat-undoes-commit.md) | fixed |
 | [Adding partitions to a carrier reordered its members' records](bugs/grown-carrier-reorders.md) | fixed |
 | [A record of nearly 16 MiB and a failover stopped a feed](bugs/huge-record-wedges-feed.md) | fixed |
@@ -566,6 +567,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [After an outage of over 20 s, a gateway stored a plain producer's later batches first](bugs/gateway-reorders-in-outage.md) | fixed |
 | [A gateway led kafka-python to another cluster](bugs/tier-leads-to-other-cluster.md) | fixed |
 | [A gateway that was cut off from the nodes kept its clients](bugs/cut-gateway-keeps-clients.md) | fixed |
+| [A former owner passed a batch with a gap on for ever](bugs/passed-batch-repeats-for-ever.md) | fixed |
 | [A gateway rejected the id that it had shown a client](bugs/gateway-rejects-its-own-id.md) | fixed |
 | [After a node's restart, aiokafka never read its partitions again](bugs/aiokafka-stays-at-stand-in.md) | fixed |
 | [During an upgrade from af9bb1b, a gateway could replace Sarama's commit with no offset](bugs/told-ends-replace-a-commit.md) | fixed |
