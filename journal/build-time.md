@@ -79,6 +79,8 @@ ZooKeeper on programs that must run with the libraries that they were released w
 All of `.ci/run` took 18 min 20 s and 18 min 44 s on 32 cores, beside other work. In the first, the lab took 11.9 minutes for 3,981 s of classes, `server` 3.6 and `core` 1.7. So about a minute is left for new tests.
 The cheapest gain in sight is `InterruptedProceduresTest`, which alone takes 114 s of `server`'s time and could be divided.
 
+The frozen data folders, 1.4 MB that only `DataFolderIT` opens, left the release archive when it passed its limit again.
+
 The release archive has reached its limit of 70 MB: at 9d392df4 it was 8 KB over, and the build failed. Leaving out a jar of annotations that only a compiler reads made a little room. The next growth needs more, and BookKeeper's unused libraries are the place to look.
 Those turned out to be needed by the lab's stock bookies. Leaving out Snappy's and JNA's libraries for other platforms took the archive from 69.9 to 66.2 MB instead.
 

@@ -96,6 +96,7 @@
         <include>interop/**</include>
         <include>journal/**</include>
         <include>lab/*.sh</include>
+        <include>lab/promises/**</include>
         <include>release/**</include>
         <include>server/planted-bugs/**</include>
         <include>workloads/**</include>
@@ -103,6 +104,8 @@
       <excludes>
         <exclude>**/target/**</exclude>
         <exclude>**/node_modules/**</exclude>
+        <!-- Data folders of earlier builds, which only a test opens. -->
+        <exclude>formats/*/*.zip</exclude>
       </excludes>
     </fileSet>
   </fileSets>
