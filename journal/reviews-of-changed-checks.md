@@ -132,10 +132,10 @@ The same model read these as they were handed in.
 | `ParticipantRulesTest` | Stricter: a marked case now demands the fix. |
 | `Simulation`, `ClusterShape` | Some seeds gain logins, transactions or spare nodes, and none loses a check. |
 | `OwnLogTest` | The same assertions, at the new limit of eight unanswered writes. |
-| The simulations of families, losses and reclaiming; `UnreadableRecordTest`, `ReplayAudit`, `ObjectStoreIT` | As strict. Packs are the default, and the runs that had them now go without. |
+| The simulations of families, losses and reclaiming; `UnreadableRecordTest`, `ReplayAudit`, `ObjectStoreIT` | As strict. Owners write packs by default, and the runs that had them now go without. |
 | `ReclaimedLedgerTest`, `ScriptedCluster` | The same assertions. The first waits for a close's third copy before it deletes the ledger. |
 | `ServerProcess.pause`, `AppendRouterTest` | As strict. A pause stops the sentinel too, so `FrozenOwnerIT` and `UnreachableOwnerIT` see what they saw. A workload's pause of one process leaves it running, which is milder for direct clients. |
 | `IdleReadersTest` | **Slightly narrower.** Its idle crowd is shown a missing topic, so it no longer shows that a change which leaves a topic's view equal is cheap. |
 
-Packs by default narrow three promises for a cluster with no settings. Any backup but the newest, and a store's snapshot, can now lose records of any age, and stopped backups hold expiry back. A size limit that is set later spares what is packed.
-And `topic undelete --emptied` reaches about an hour back, where it reached the whole retention.
+Packing every topic was the default for half an hour, and this review found that it narrowed three promises for a cluster with no settings. Any backup but the newest could lose records of any age, a later size limit spared what was packed,
+and `topic undelete --emptied` reached only an hour back. Packing is now the operator's choice. `RoundsTest` and `ReclaimSimulationTest` ask for it, and are as strict.
