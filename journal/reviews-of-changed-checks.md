@@ -135,6 +135,7 @@ The same model read these as they were handed in.
 | The simulations of families, losses and reclaiming; `UnreadableRecordTest`, `ReplayAudit`, `ObjectStoreIT` | As strict. Owners write packs by default, and the runs that had them now go without. |
 | `ReclaimedLedgerTest`, `ScriptedCluster` | The same assertions. The first waits for a close's third copy before it deletes the ledger. |
 | `ServerProcess.pause`, `AppendRouterTest` | As strict. A pause stops the sentinel too, so `FrozenOwnerIT` and `UnreachableOwnerIT` see what they saw. A workload's pause of one process leaves it running, which is milder for direct clients. |
+| `SheddingTest`, `NoisyOwnersTest` | The same limits through a shared helper. One bound on changes fell from 33 and 36 to 30. |
 | `IdleReadersTest` | **Slightly narrower.** Its idle crowd is shown a missing topic, so it no longer shows that a change which leaves a topic's view equal is cheap. |
 
 Packing every topic was the default for half an hour, and this review found that it narrowed three promises for a cluster with no settings. Any backup but the newest could lose records of any age, a later size limit spared what was packed,
