@@ -640,3 +640,4 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Deleted records reached clients](bugs/deleted-records-reach-clients.md) | fixed |
 | [After a move and a failover, a held request could undo a later one](bugs/heir-forgets-earlier-changes.md) | fixed |
 | [A group that kept moving never lost a dead member](bugs/moving-group-keeps-dead-member.md) | fixed |
+| [In a quiet cluster with backups, the objects of deleted records were never deleted](bugs/objects-await-a-commit.md) | fixed |

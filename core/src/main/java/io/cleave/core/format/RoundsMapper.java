@@ -80,6 +80,7 @@ final class RoundsMapper {
                 .addAllEndedPacks(toProto(swept.wish().endedPacks()))
                 .setUploadsPacks(swept.wish().uploads().areOn())
                 .setUploadTrouble(swept.wish().uploads().trouble())
+                .setUploadsAwaitBackupAfter(swept.wish().uploads().awaitsBackupAfter())
                 .addAllForAge(toProto(swept.wish().forAge()))
                 .addAllForSize(toProto(swept.wish().forSize()))
                 .addAllRemovedLogs(swept.wish().removedLogs())
@@ -113,7 +114,10 @@ final class RoundsMapper {
                         cutOf(proto.getForSizeList()),
                         List.copyOf(proto.getRemovedLogsList()),
                         cutOf(proto.getEndedPacksList()),
-                        new ExpiryWish.Uploads(proto.getUploadsPacks(), proto.getUploadTrouble())));
+                        new ExpiryWish.Uploads(
+                                proto.getUploadsPacks(),
+                                proto.getUploadTrouble(),
+                                proto.getUploadsAwaitBackupAfter())));
     }
 
     static ControlProto.RetentionPledge toProto(Control.RetentionPledge pledge) {

@@ -13,9 +13,10 @@ public record ExpiryWish(LogCut forAge, LogCut forSize, List<Long> removedLogs, 
     /**
      * @param areOn whether it moves packs to an object store
      * @param trouble with that store, in words for an operator, or nothing
+     * @param awaitsBackupAfter a version of the table. Copies or objects stay until a backup has a later one, which takes a commit
      */
-    public record Uploads(boolean areOn, String trouble) {
-        public static final Uploads NONE = new Uploads(false, "");
+    public record Uploads(boolean areOn, String trouble, long awaitsBackupAfter) {
+        public static final Uploads NONE = new Uploads(false, "", 0);
     }
 
     public static final ExpiryWish NONE = new ExpiryWish(LogCut.NONE, LogCut.NONE, List.of());

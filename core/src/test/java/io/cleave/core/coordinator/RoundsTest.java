@@ -325,6 +325,18 @@ class RoundsTest {
         assertThat(rounds().earlyAgeMs()).isZero();
     }
 
+    @Test
+    void aTableThatStandsStillGetsOneCommitForUploadsThatAwaitALaterBackup() {
+        long version = stage.table.version();
+        ExpiryWish waiting = ExpiryWish.NONE.with(new ExpiryWish.Uploads(true, "", version));
+        Sweep idle = new Sweep(0, List.of(), false, "", false, 0, 0, true, List.of());
+        for (int second = 0; second < 5; second++) {
+            stage.receive(new Control.Swept(stage.member(0).incarnation(), 0, idle, waiting));
+            stage.run(1000);
+        }
+        assertThat(stage.table.version()).isEqualTo(version + 1);
+    }
+
     private void fillTheLogs(boolean fleeting) {
         fillTheLogs(fleeting, second -> false);
     }

@@ -68,7 +68,7 @@ final class EarlyReclaim {
             return;
         }
         // Owners know what is live only once they have swept at the present age.
-        if (time.since(changedAt) < ReclaimAge.shortestMs(table.retention())) {
+        if (time.since(changedAt) < ReclaimAge.shortestMs(table.retention().ofLogs(0))) {
             return;
         }
         Collection<Control.PartitionLoad> measured = loads.all().values();

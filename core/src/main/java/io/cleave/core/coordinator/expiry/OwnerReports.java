@@ -87,6 +87,10 @@ final class OwnerReports {
         return all().stream().anyMatch(report -> report.wish().uploads().areOn());
     }
 
+    boolean anyAwaitsBackupAfter(long version) {
+        return all().stream().anyMatch(report -> report.wish().uploads().awaitsBackupAfter() == version);
+    }
+
     /** In words for an operator. Every node may be saying the same. */
     Optional<String> uploadTrouble() {
         List<Integer> without = all().stream()

@@ -66,7 +66,7 @@ final class ReclaimAge {
 
     /**
      * The same where every topic may be packed. A record is then copied once or twice whatever the age, so the shortest is best. But a
-     * kept topic takes more memory, so it waits until there is something to gain.
+     * kept topic takes more memory, so it waits until there is something to gain, unless every topic is kept already.
      *
      * @param hasRoom whether the nodes' memory and disks allow it to begin
      * @param areUploaded whether packs leave the disks, which is a gain even if the logs have no dead bytes
@@ -81,7 +81,7 @@ final class ReclaimAge {
         if (presentMs == 0) {
             double packedBytes = areUploaded ? 0 : BYTES_PER_PACKED_BYTE * usage.liveBytes();
             boolean gains = usage.storedBytes() > packedBytes + usage.disks() * NEGLIGIBLE_BYTES_PER_DISK;
-            return gains && bestMs <= ofLogs.ageMs() / 2 && (hasRoom || retention.keepsEveryTopic(0)) ? bestMs : 0;
+            return bestMs <= ofLogs.ageMs() / 2 && ((gains && hasRoom) || retention.keepsEveryTopic(0)) ? bestMs : 0;
         }
         if (bestMs >= TOLERANCE * presentMs || presentMs < shortestMs(ofLogs)) {
             long longerMs = Math.max(shortestMs(ofLogs), Math.min(bestMs, TOLERANCE * presentMs));

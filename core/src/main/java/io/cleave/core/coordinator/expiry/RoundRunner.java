@@ -91,6 +91,11 @@ public final class RoundRunner {
             if (draft.isEmpty()) {
                 keptNote.storeIfNew(draft, table);
             }
+            if (draft.isEmpty() && reports.anyAwaitsBackupAfter(table.version())) {
+                // It changes nothing, but tells later backups from earlier ones.
+                draft.add(new Change.Ordered(List.of()));
+                draft.because("uploaded packs wait for the next backup");
+            }
         }
     }
 

@@ -45,7 +45,10 @@ final class ObjectStorage implements AutoCloseable {
     ExpiryWish.Uploads state() {
         UploadWorker running = worker;
         String trouble = running == null ? "" : running.trouble();
-        return new ExpiryWish.Uploads(!bucket.equals(Bucket.NONE), trouble.isEmpty() ? reader.recentDamage() : trouble);
+        return new ExpiryWish.Uploads(
+                !bucket.equals(Bucket.NONE),
+                trouble.isEmpty() ? reader.recentDamage() : trouble,
+                running == null ? 0 : running.awaitsBackupAfter());
     }
 
     @Override

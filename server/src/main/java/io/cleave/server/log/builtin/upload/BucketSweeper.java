@@ -86,6 +86,11 @@ final class BucketSweeper {
                 .toList();
     }
 
+    /** The highest version of the table after which a backup has been awaited, or 0. */
+    long awaitsBackupAfter() {
+        return expiredBy.values().stream().mapToLong(version -> version).max().orElse(0);
+    }
+
     private Listed sweep(String clusterId, long logId, Chain chain, ChainLookup lookup)
             throws InterruptedException, ExecutionException, TimeoutException {
         Set<Long> ledgers = numbersIn(LedgerObjects.folderOf(clusterId, logId));

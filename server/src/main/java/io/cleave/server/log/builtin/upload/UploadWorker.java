@@ -71,6 +71,7 @@ public final class UploadWorker implements AutoCloseable {
     private boolean hasBacklog = true;
     private @Nullable String failure;
     private volatile String trouble = "";
+    private volatile long awaitsBackupAfter;
 
     public UploadWorker(
             int self,
@@ -101,6 +102,11 @@ public final class UploadWorker implements AutoCloseable {
     /** In words for an operator, or nothing. Any thread may ask. */
     public String trouble() {
         return trouble;
+    }
+
+    /** As in {@code ExpiryWish}. Any thread may ask. */
+    public long awaitsBackupAfter() {
+        return awaitsBackupAfter;
     }
 
     @Override
@@ -138,6 +144,7 @@ public final class UploadWorker implements AutoCloseable {
             keys.addAll(copies.forgetSome(lookup));
             return keys;
         });
+        awaitsBackupAfter = Math.max(sweeper.awaitsBackupAfter(), copies.awaitsBackupAfter());
         if (failure != null && !wasFailing) {
             LOG.warn("packs stay on the disks for now: {}", failure);
         }

@@ -31,6 +31,7 @@ final class UploadedCopies {
     private final DistrustingBookie bookie;
     private final Scheduler scheduler;
     private final Rotation rotation;
+    private long awaitsBackupAfter;
 
     UploadedCopies(Bucket bucket, ChainStore chains, DistrustingBookie bookie, Scheduler scheduler) {
         this.bucket = bucket;
@@ -60,14 +61,20 @@ final class UploadedCopies {
             // After the chain, since a first backup leaves its mark before it reads any.
             BackupMark backup = uploaded.isEmpty() ? BackupMark.NONE : scheduler.await(chains.newestBackup());
             for (Ledger ledger : uploaded) {
-                if (backup.equals(BackupMark.NONE)
-                        || backup.tableVersion()
-                                > Objects.requireNonNull(ledger.upload()).tableVersion()) {
+                long uploadedAt = Objects.requireNonNull(ledger.upload()).tableVersion();
+                if (backup.equals(BackupMark.NONE) || backup.tableVersion() > uploadedAt) {
                     forgetIfFound(LedgerObjects.of(logId, ledger), missing);
+                } else {
+                    awaitsBackupAfter = Math.max(awaitsBackupAfter, uploadedAt);
                 }
             }
         }
         return missing;
+    }
+
+    /** The highest version of the table after which a backup has been awaited, or 0. */
+    long awaitsBackupAfter() {
+        return awaitsBackupAfter;
     }
 
     private void forgetIfFound(LedgerObjects objects, List<String> missing)
