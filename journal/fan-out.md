@@ -1,7 +1,5 @@
 # Many readers of the same topics
 
-**Only the last section's change is in the product.** The rest made an overload worse, and is [a patch](patches/fan-out.patch).
-
 ## The problem
 
 Two hundred live readers followed 1,000 topics on an owner with one core. It made 110,000 to 180,000 deliveries a second, its readers ended 79 to 130 s late, and its writers waited for over 2 s.

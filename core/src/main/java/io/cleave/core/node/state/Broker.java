@@ -9,6 +9,7 @@ import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.PartitionPage;
 import io.cleave.core.topic.RecordDeletion;
+import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicStateResult;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +75,9 @@ public interface Broker {
          */
         boolean changed(long hash);
 
+        /** Comes before {@link #changed}, for a batch that isn't durable yet. Both are lent for this call, and must stay as they are. */
+        default void appended(Topic topic, long offset, Append stored) {}
+
         /**
          * How topics stood at the end of an entry that is now durable. Their records are safe to hand out. Their
          * ends are not: this node may have been deposed since, and only a look can rule that out.
@@ -82,6 +86,9 @@ public interface Broker {
 
         /** This node stopped serving the range. No more changes to it will be shown. */
         void left(HashRange range);
+
+        /** This node has begun to serve a range that another had. */
+        default void arrived() {}
 
         /** This incarnation has been replaced. Whoever was waiting for it may have gone elsewhere. */
         default void deposed() {}

@@ -34,6 +34,8 @@ final class Poll {
     /** A log that has since stalled is then found out by this poll, and not only by the next. */
     private static final long RECENT_PROOF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    private static final int FEW_SESSIONS = 16;
+
     private final FetchApi api;
     private final KafkaRequest request;
     private final Session session;
@@ -53,6 +55,9 @@ final class Poll {
     private final int minBytes;
     private final long waitNanos;
     private final Map<SessionCursor, PollResult> findings = new LinkedHashMap<>();
+
+    /** Null unless its reader is one of a crowd that keeps up. */
+    private final @Nullable LiveTurns turns;
 
     private @Nullable Future<?> timeout;
     private @Nullable NextResponse prepared;
@@ -83,10 +88,12 @@ final class Poll {
         session = report.session();
         mode = report.mode();
         this.timer = timer;
-        this.thread = task -> request.on(thread, () -> orFinish(task));
+        this.thread = task -> request.on(thread, () -> takeStep(task));
         this.finished = finished;
         incremental = asked.sessionEpoch() > 0;
         this.appetite = appetite;
+        boolean isInCrowd = mode == FetchMode.LIVE && api.watches().sessions() > FEW_SESSIONS;
+        turns = isInCrowd && incremental ? api.watches().turnsOn(timer) : null;
         this.ahead = ahead;
         this.passedOver = passedOver;
         askedBytes = Math.max(0, Math.min(asked.maxBytes(), request.memory().responseBytesPerSecond()));
@@ -100,7 +107,24 @@ final class Poll {
     }
 
     void start() {
-        orFinish(this::advance);
+        takeStep(this::advanceInTurn);
+    }
+
+    /** A reader that cut its wait short has topics to add. */
+    private void advanceInTurn() {
+        if (turns == null || outOfTime || !session.mayHaveDue() || turns.isFree()) {
+            advance();
+        } else {
+            turns.await(() -> request.guarded(() -> takeStep(this::advance)));
+        }
+    }
+
+    private void takeStep(Runnable step) {
+        long began = System.nanoTime();
+        orFinish(step);
+        if (turns != null) {
+            turns.workedSince(began);
+        }
     }
 
     /** Ends the wait: time is up, or another request is waiting behind this one. */
@@ -110,7 +134,9 @@ final class Poll {
     }
 
     private void advance() {
-        long nanosLeft = request.arrivedAtNanos() + waitNanos - System.nanoTime();
+        long began = request.arrivedAtNanos();
+        long allowedNanos = mode == FetchMode.STOCK ? api.watches().waitOfStockReader(began, waitNanos) : waitNanos;
+        long nanosLeft = began + allowedNanos - System.nanoTime();
         worthAnswering |= backlogBytes >= (outOfTime || nanosLeft <= 0 ? 1 : minBytes);
         List<SessionCursor> due = worthAnswering && coversEnough() ? List.of() : takeDue();
         if (!due.isEmpty()) {
@@ -194,7 +220,7 @@ final class Poll {
 
     private void measure(List<PollResult> trials) {
         FetchedBytes scratch = new FetchedBytes(ByteBufAllocator.DEFAULT);
-        var unused = new RecordReader(api.logs(), SystemClock.INSTANCE, thread, scratch, maxBytes)
+        var unused = new RecordReader(api.logs(), SystemClock.INSTANCE, thread, scratch, reservedBytes)
                 .read(trials)
                 .whenComplete(Bugs.guarded((read, failure) -> thread.execute(() -> {
                     scratch.close();
@@ -209,11 +235,20 @@ final class Poll {
     }
 
     private void reserveThen(Runnable reading) {
-        reservedBytes = maxBytes;
-        long expectedBytes =
-                findings.values().stream().mapToLong(PollResult::backlogBytes).sum();
+        // A fetch that names thousands of partitions would otherwise spend most of its turns on their names.
+        reservedBytes = api.responses().isMostlyFree()
+                ? maxBytes
+                : (int) Math.min(
+                        maxBytes, Math.max(8L * request.size(), appetite.bytesWhenShort(request.arrivedAtNanos())));
+        long expectedBytes = 0;
+        for (PollResult finding : findings.values()) {
+            expectedBytes += finding.backlogBytes();
+        }
         pool = request.memory().forRecords(api.responses(), expectedBytes);
-        if (pool.take(maxBytes, () -> thread.execute(reading))) {
+        if (appetite.isProvedQuick(request.arrivedAtNanos())) {
+            pool = pool.forQuickReader();
+        }
+        if (pool.take(reservedBytes, () -> thread.execute(reading))) {
             reading.run();
         }
     }
@@ -222,7 +257,7 @@ final class Poll {
         if (timeout == null) {
             timeout = timer.schedule(Bugs.guarded(this::hurry), nanos, TimeUnit.NANOSECONDS);
         }
-        session.sleep(() -> thread.execute(this::advance));
+        session.sleep(() -> thread.execute(this::advanceInTurn));
     }
 
     private void look(List<SessionCursor> cursors) {
@@ -295,32 +330,66 @@ final class Poll {
 
     private void readReserved(List<PollResult> backlogs, long startNanos) {
         int adoptedBytes = PollResult.bytesOf(backlogs);
-        if (adoptedBytes == 0 && hopedBytes > maxBytes && pool.isMostlyFree() && pool.tryTake(hopedBytes - maxBytes)) {
+        if (adoptedBytes == 0
+                && hopedBytes > maxBytes
+                && pool.isMostlyFree()
+                && pool.tryTake(hopedBytes - reservedBytes)) {
             reservedBytes = hopedBytes;
         }
         int limitBytes = Math.min(askedBytes, adoptedBytes + reservedBytes);
+        if (isAllRecent(backlogs, limitBytes, startNanos)) {
+            answerWith(backlogs, limitBytes, startNanos);
+            return;
+        }
+        // A starved topic must begin the response, and those that are further behind keep half of the room.
+        if (backlogs.stream().noneMatch(topic -> topic.cursor().isStarved())) {
+            takeRecent(backlogs, (limitBytes - adoptedBytes) / 2);
+        }
         var unused = new RecordReader(api.logs(), SystemClock.INSTANCE, thread, fetched, limitBytes)
                 .read(backlogs)
                 .whenComplete(Bugs.guarded((read, failure) -> guarded(() -> {
                     if (failure != null) {
                         throw new CompletionException(failure);
                     }
-                    long now = System.nanoTime();
-                    RequestMetrics.READS.recordShared(now - startNanos);
-                    appetite.answered(Appetite.isQuick(now - startNanos) ? PollResult.bytesOf(backlogs) : 0, now);
-                    send();
-                    release();
-                    if (session.id() == 0) {
-                        passedOver.note(backlogs);
-                    }
-                    // The rest of the next response is for topics that have news by then.
-                    ahead.answered(
-                            backlogs,
-                            request.arrivedAtNanos(),
-                            Math.min(hopedBytes, askedBytes - askedBytes / 8),
-                            pool);
-                    finish();
+                    answerWith(backlogs, limitBytes, startNanos);
                 })));
+    }
+
+    /** Without a session the request's order decides who is served, which only the log's reader knows how to do. */
+    private boolean isAllRecent(List<PollResult> backlogs, int limitBytes, long nowNanos) {
+        if (session.id() == 0) {
+            return false;
+        }
+        boolean all = true;
+        for (PollResult topic : backlogs) {
+            all &= !topic.hasAdopted();
+            topic.findRecent(api.watches().recent, limitBytes / 2, nowNanos);
+            all &= topic.hasAdopted();
+        }
+        return all;
+    }
+
+    private void takeRecent(List<PollResult> backlogs, int roomBytes) {
+        int left = roomBytes;
+        for (PollResult topic : backlogs) {
+            left = topic.takeRecent(fetched, left);
+        }
+        RequestMetrics.SHARED_BYTES.add(roomBytes - left);
+    }
+
+    private void answerWith(List<PollResult> backlogs, int limitBytes, long startNanos) {
+        takeRecent(backlogs, limitBytes - PollResult.bytesOf(backlogs));
+        long now = System.nanoTime();
+        RequestMetrics.READS.recordShared(now - startNanos);
+        appetite.answered(PollResult.bytesOf(backlogs), Appetite.isQuick(now - startNanos), now);
+        send();
+        release();
+        if (session.id() == 0) {
+            passedOver.note(backlogs);
+        }
+        // The rest of the next response is for topics that have news by then.
+        ahead.answered(backlogs, request.arrivedAtNanos(), Math.min(hopedBytes, askedBytes - askedBytes / 8), pool);
+        finish();
     }
 
     private void send() {

@@ -51,11 +51,19 @@ public final class LogCloser {
 
     private CompletableFuture<Long> begin(long logId) {
         return chains.update(logId, chain -> checkNotMissing(logId, chain).closing())
-                .thenCompose(chain ->
-                        recover(logId, chain.openLedgers()).thenCombine(chains.lastWriteOf(logId), LogCloser::dated))
-                .thenCompose(recovered ->
-                        chains.update(logId, chain -> checkNotEmptied(logId, chain, chain.closed(recovered))))
+                .thenCompose(marked -> marked.state() == Chain.State.CLOSED
+                        ? CompletableFuture.completedFuture(marked)
+                        : end(logId, marked))
                 .thenApply(Chain::end);
+    }
+
+    /** The chain is fetched while the ledgers are being recovered, and again only if it has changed by then. */
+    private CompletableFuture<Chain> end(long logId, Chain marked) {
+        CompletableFuture<ChainStore.Stored> fetched = chains.fetch(logId);
+        return recover(logId, marked.openLedgers())
+                .thenCombine(chains.lastWriteOf(logId), LogCloser::dated)
+                .thenCompose(ended -> fetched.thenCompose(before ->
+                        chains.updateFrom(logId, before, chain -> checkNotEmptied(logId, chain, chain.closed(ended)))));
     }
 
     private static List<Ledger> dated(List<Ledger> ended, StoreMoment moment) {
