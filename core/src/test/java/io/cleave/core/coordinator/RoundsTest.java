@@ -301,6 +301,7 @@ class RoundsTest {
 
     @Test
     void theGateAloneDoesNotAllowEarlyReclaiming() {
+        packs = new Sweep.Packs(true, Map.of(), 0);
         keptBytes = 0;
         fillTheLogs(true);
         assertThat(rounds().earlyAgeMs()).isZero();
@@ -309,8 +310,7 @@ class RoundsTest {
     @ParameterizedTest
     @ValueSource(strings = {"none", "one", "regular"})
     void ordinaryTopicsArePackedUnlessALoneBackupWouldThenStopExpiry(String backups) {
-        keptBytes = 0;
-        packs = new Sweep.Packs(true, Map.of(), 0);
+        askForPacks();
         fillTheLogs(
                 true, second -> backups.equals("regular") ? second % 10 == 0 : backups.equals("one") && second == 0);
         assertThat(rounds().earlyAgeMs()).isEqualTo(backups.equals("one") ? 0 : 20_000);
@@ -318,8 +318,7 @@ class RoundsTest {
 
     @Test
     void packingDoesNotBeginWhileItsFirstCopiesWouldFillTheDisks() {
-        keptBytes = 0;
-        packs = new Sweep.Packs(true, Map.of(), 0);
+        askForPacks();
         freeBytes = 3 * GIB / 2;
         fillTheLogs(true);
         assertThat(rounds().earlyAgeMs()).isZero();
@@ -335,6 +334,12 @@ class RoundsTest {
             stage.run(1000);
         }
         assertThat(stage.table.version()).isEqualTo(version + 1);
+    }
+
+    private void askForPacks() {
+        keptBytes = 0;
+        packs = new Sweep.Packs(true, Map.of(), 0);
+        stage.ask(new OperatorRequest.SetRetention(600_000L, null, 750_000L, false, "ada"));
     }
 
     private void fillTheLogs(boolean fleeting) {

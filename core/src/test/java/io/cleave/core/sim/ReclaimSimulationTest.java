@@ -46,7 +46,7 @@ class ReclaimSimulationTest {
     }
 
     @Test
-    void theSameHoldsWhenTheLeaseHolderBeginsAndStopsPackingByItself() throws IOException {
+    void theSameHoldsWhilePackingBeginsAndStops() throws IOException {
         AtomicInteger packed = new AtomicInteger();
         Seeds.runAll(24, "mvn -pl core test -Dtest=ReclaimSimulationTest#*Packing*", (seed, trace) -> {
             World world = new World(seed, trace);
@@ -56,9 +56,10 @@ class ReclaimSimulationTest {
             cluster.fakeLogs().expiry.start(cluster, Duration.ofSeconds(world.between(80, 100)));
             play(cluster, seed, world.between(10 * SECOND, 60 * SECOND), 4 * EXPIRY_BOUND, () -> {
                 world.runFor(world.between(5 * SECOND, 40 * SECOND));
-                long maxBytes = world.chance(0.15) ? 1L << 50 : Retention.UNLIMITED;
-                cluster.leader()
-                        .request(new OperatorRequest.SetRetention(null, maxBytes, true, "operator"), answer -> {});
+                var order = world.chance(0.15)
+                        ? new OperatorRequest.SetRetention(null, 1L << 50, Retention.AUTOMATIC, true, "operator")
+                        : new OperatorRequest.SetRetention(null, Retention.UNLIMITED, 200_000L, true, "operator");
+                cluster.leader().request(order, answer -> {});
             });
             if (cluster.fakeLogs().durableEnds().keySet().stream().anyMatch(PackTiers::isPack)) {
                 packed.incrementAndGet();

@@ -8,6 +8,7 @@ import io.cleave.core.coordinator.state.TermClock;
 import io.cleave.core.log.DiskUsage;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.table.Change;
+import io.cleave.core.table.Retention;
 import io.cleave.core.table.Table;
 import java.time.Duration;
 import java.util.Collection;
@@ -63,7 +64,7 @@ final class EarlyReclaim {
 
     void adjust(CommitDraft draft, Table table, BackupWait backups) {
         // The gate is no sign of a kept topic, since it is also turned on as a precaution.
-        boolean packs = reports.allWritePacks() && table.retention().mayPackEveryTopic();
+        boolean packs = reports.allWritePacks() && table.retention().mayPackEveryTopic() && isPackingWanted(table);
         if (!reports.hasHeardOfKeptRecords() && !packs && table.rounds().earlyAgeMs() == 0) {
             return;
         }
@@ -93,6 +94,18 @@ final class EarlyReclaim {
                             : "logs are reclaimed after " + Units.duration(Duration.ofMillis(wantedMs)));
             draft.onLanding(() -> changedAt = time.now());
         }
+    }
+
+    /**
+     * Packing every topic cuts the disk that history takes to about four times its payload. It isn't the default, because it makes every
+     * backup but the newest unsafe, and shows in a hot node's waits. So it takes a time for reclaiming, an object store, or logs that have
+     * been shortened already. See journal/packing.md.
+     */
+    private boolean isPackingWanted(Table table) {
+        return table.retention().reclaimAfterMs() != Retention.AUTOMATIC
+                || reports.all().stream()
+                        .allMatch(report -> report.wish().uploads().areOn())
+                || table.rounds().earlyAgeMs() > 0;
     }
 
     /** The first round packs all that is live before it frees anything. */

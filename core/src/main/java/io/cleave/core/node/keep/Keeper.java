@@ -1,6 +1,7 @@
 package io.cleave.core.node.keep;
 
 import io.cleave.core.archive.Archive;
+import io.cleave.core.log.DiskUsage;
 import io.cleave.core.node.serve.Keeping;
 import io.cleave.core.node.serve.TopicStore;
 import io.cleave.core.node.serve.TopicTrimmer;
@@ -57,6 +58,7 @@ public final class Keeper {
     private final Set<Topic> withGaps = new LinkedHashSet<>();
 
     private RoundSweep sweep;
+    private long sweepBeganNanos;
     private boolean isHandingOver;
     private long handingOverSinceNanos;
     private long patrolledAtNanos;
@@ -87,6 +89,7 @@ public final class Keeper {
         sizes = new SizeChecks(state, environment, trimmer, rewrites.lane);
         sweep = new RoundSweep(state, environment, keeping, rewrites, losses, settings.chunkTopics());
         patrolledAtNanos = environment.clock().nanos();
+        sweepBeganNanos = patrolledAtNanos;
     }
 
     public void tableChanged() {
@@ -96,6 +99,7 @@ public final class Keeper {
         if (!sweep.isCurrent()) {
             sweep = new RoundSweep(state, environment, keeping, rewrites, losses, settings.chunkTopics());
             rewrites.roundBegins();
+            sweepBeganNanos = environment.clock().nanos();
         }
         sweep.tableChanged();
         handingOverSinceNanos =
@@ -179,9 +183,7 @@ public final class Keeper {
         boolean hasMoreToCheck = losses.step(now);
         startFrom(losses.toStart, false);
         startFrom(due, false);
-        return sweep.step() || hasMoreToCheck || (!sweep.toRewrite.isEmpty() && rewrites.hasRoom())
-                ? now
-                : Long.MAX_VALUE;
+        return sweep.step() || hasMoreToCheck || (!sweep.toRewrite.isEmpty() && mayStart(true)) ? now : Long.MAX_VALUE;
     }
 
     private void patrol(int topics, long now) {
@@ -270,8 +272,22 @@ public final class Keeper {
                 : null;
     }
 
+    private boolean mayStart(boolean isInCut) {
+        return rewrites.hasRoom() && (!isInCut || rewrites.areFew() || !hasTimeToPackGently());
+    }
+
+    /** That packs about a third as fast, so it is given up when a round has taken as long as the logs last, or the disks fill. */
+    private boolean hasTimeToPackGently() {
+        Table table = state.table();
+        return rewrites.writesPacks()
+                && table.rounds().earlyAgeMs() > 0
+                && environment.logs().diskUsage().level() == DiskUsage.Level.OK
+                && environment.clock().nanos() - sweepBeganNanos
+                        < table.logRetention().age().toNanos();
+    }
+
     private void startFrom(Set<Long> hashes, boolean isInCut) {
-        while (!hashes.isEmpty() && rewrites.hasRoom()) {
+        while (!hashes.isEmpty() && mayStart(isInCut)) {
             Long hash = hashes.iterator().next();
             hashes.remove(hash);
 

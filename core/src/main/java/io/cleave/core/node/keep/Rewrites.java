@@ -48,6 +48,8 @@ final class Rewrites {
         void ended(Topic topic, long bytesWritten, @Nullable Throwable failure);
     }
 
+    private static final int GENTLE_SHARE = 16;
+
     final RewriteLane lane;
     final RewriteOutbox outbox;
     final PackLogs packs;
@@ -117,6 +119,11 @@ final class Rewrites {
 
     boolean hasRoom() {
         return heapBytes <= limits.memoryBytes() / 2 && !outbox.lacksRoom();
+    }
+
+    /** So few are under way that appends hardly notice them. */
+    boolean areFew() {
+        return heapBytes <= limits.memoryBytes() / GENTLE_SHARE;
     }
 
     void start(Topic topic, RewritePlan plan, Listener listener) {
