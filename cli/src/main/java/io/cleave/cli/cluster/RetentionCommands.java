@@ -47,7 +47,7 @@ public final class RetentionCommands {
                             names = "--reclaim-after",
                             paramLabel = "TIME",
                             description =
-                                    "The age at which the bytes of deleted and superseded records are reclaimed, or 'auto'. Live records are copied out first.")
+                                    "The age at which the bytes of deleted and superseded records are reclaimed, or 'auto'. Live records are copied out first, and packed.")
                     @Nullable
                     String reclaimAfter,
             @Option(names = "--dry-run", description = "Only say what would be deleted.") boolean dryRun,
