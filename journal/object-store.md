@@ -27,6 +27,17 @@ It takes keys only from a file, so a machine's role needs something that refresh
 | Which tiers? | All, or long ones. | Those of a day, or of 24 times the logs' age. A shorter one only gathers a topic's records, which would be fetched again with a request for each topic. |
 | What does a fork do? | Share the objects for good, or copy them. | It copies them, since the original will delete them. |
 
+## Giving up a lost object
+
+| option | verdict |
+| --- | --- |
+| A consent in the table, on which keepers write off what they find missing. | It would stand, and take objects that went missing later. |
+| Begin the owners' checks, as `cleave node accept-loss` does. | Those are set off by a member's loss or a new epoch, and either has other effects. |
+| **A command that looks for itself, and puts holes into the chains.** | Chosen. A keeper asks the next round for a ledger with such holes, and rewrites write off lost entries already. So no table or message changed. |
+
+The price is that readers wait for that round, and for a backup if there are any. `ObjectStoreIT` and independent testing have run it, and no simulation has.
+A disk that still has a copy of such a ledger isn't asked, since the chain no longer lists it. Independent testing noted that it could be uploaded again from there.
+
 ## Wrong guesses
 
 - **That an object may go when its ledger leaves the chain.** The newest backup still lists that ledger, so a restore would find it missing. Disks call that "reclaimed", but a wrong bucket would look the same, and rewrites would then write records off.
@@ -36,4 +47,4 @@ It takes keys only from a file, so a machine's role needs something that refresh
 
 ## Measured
 
-`ObjectStoreIT` reads every record back from SeaweedFS after the disks have dropped their copies, and again after a lost disk and a restore. Bytes and requests have not been measured yet.
+`ObjectStoreIT` reads every record back from SeaweedFS after the disks have dropped their copies, and again after a lost disk and a restore. [The bytes and the requests](packing.md#what-it-keeps) are with those of packs.

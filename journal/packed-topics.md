@@ -65,7 +65,7 @@ and the port's garbage, more than at the topics, but no profile has shown it. `h
 ## What is left
 
 - A topic counts as about 260 bytes and takes 110 to 200. The difference is room for its index and its producer to grow, which is never refused.
-- Kept topics, those with a size limit and those with an open or aborted transaction are objects. `KeepingMemory` allows for the first, and nothing checks for the other two.
+- Topics with a size limit, and those with an open or aborted transaction, are objects, and nothing checks that there is memory for that. [Kept topics](packing.md#idle-kept-topics-as-bytes) no longer are.
 - A replay that has passed over lost entries pins all its topics, since it tells outdated ones by their objects. They stay objects at that heir.
 - A checkpoint or a copy unpacks every topic that has a record of changes, to advance its clock. That lasts for a day after CreateTopics.
 - A read unpacks and packs its topic as an append does.

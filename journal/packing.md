@@ -82,21 +82,68 @@ The owners' logs come on top. They kept 7 MB for the plain topic and 59 MB for 9
 - **That a restore seldom cuts a pack short.** Each node begins a few packs' ledgers in an hour, so by calculation most restores of 30 nodes would meet one, and the search for older copies reads every pack. `PackAnnouncer` now has the owner's log begin another ledger first.
 - **That an open ledger which waits for lost disks shows in the status.** It does only because a failover waits for it, and none waits for a pack. Seed 24 of `PackSimulationTest` stayed short of copies without any advice. The report of copies now names those disks.
 
-## Where it stands
+## Whether it is the default
 
-Packs and the object store run on real servers, and are off (`Packing`). `PackSimulationTest` failed in 6 of 1,000 new seeds, each when its last check shared a call that the bucket had been told to fail. Independent testing has run packs on disks once, through kills, moves and changes of retention, and found no fault.
+It was for half an hour, on the integration branch. It isn't now: packing of ordinary topics takes `--reclaim-after` or an object store, or logs that a cluster with kept topics has shortened by itself, as it did before.
+Independent testing found no loss with it on. But once every topic is a kept one, each has a kept topic's weaker promises, and nobody would have asked for that.
 
-## What comes next, in order
+| what packing by default would have narrowed | options | outcome |
+| --- | --- | --- |
+| **An earlier backup, or a snapshot of the store, restores what it knew.** Its pointers lead into logs that go an hour later. | Keep the logs, which saves nothing. Or search the newer packs after a restore, but the restored chains don't list their ledgers, and a block doesn't say which history it belongs to. | It stands, and decided the matter. |
+| A size limit frees space whenever it is set. | Let it take packs, which are the only copy of some kept topics' records too. | It stands. |
+| One backup that was taken by hand doesn't stop expiry. | Let a backup lapse after the retention, which needs to know that no topic outlives that. Or don't begin. | Packing begins only without backups, or once two have been seen close together. |
+| Deleted records go within twice the retention. A pack for 90 days kept them for as long. | Note durably which packs a deletion has touched. Or cut every stay short. | By default a stay is at most five quarters of the cluster's retention. `--reclaim-after` lengthens it. |
+| A late deletion "to the end" can be undone. | Hold the archive, which would then never go. Or secure the topic anew from its index. | The second, which reaches as far as the logs do. |
 
-1. **Independent testing** of disk faults, full disks, restores of a running cluster's backup, forks and the object store on real processes. The log's simulation has no restores and no full disks with packs.
-2. **Hold idle kept topics as bytes.** Once logs are short every topic is kept, and takes about 900 bytes more of the heap, so a node holds a quarter as many. `Rewrites` and `SizeChecks` must hold a topic only while they run, and `pinIfLookedAfter` must pass over plain archives.
-   A kept topic also stores its ages every ten minutes, and every topic is in about ten checkpoints. A segment's age could come from its ledger, and checkpoints could come every half of the logs' age.
-3. **Turn it on.** Make the three properties of the object store settings, let `cleave up` take them, and remove `Packing` and `RewriteLimits.packs`. `ReclaimAge.choose` stays only for BookKeeper.
-   The manual must then say that erasure without `--reclaim-after` takes up to a pack's stay, and the sizing rule and the page on shipments get the figures above.
-4. **A command that accepts a lost object.** It should put a hole into the ledger and begin the owners' checks, as `cleave node accept-loss` does.
-5. **Packs that are mostly dead behind a live record** stay for their whole tier, unless `--reclaim-after` is set. `Archive.Need` would need the bytes in each log, which is a change of format, so decide that before step 3.
-6. **A loss is too dear.** `soundEntries` gives one front, so a written-off ledger has all older ones of its pack copied again. And any search after a loss reads every pack, uploaded ones too.
-7. **Compacted topics** still use the owner's log, because a search after a loss goes by the order of their blocks in one log. A block's `Provenance` would need a stamp.
-8. **A rewrite reads each topic's tail by itself,** and should share one `BatchPass`.
+Reading the code for this found two more faults, neither of which had been seen in a run. The first round copies all that is live before it frees anything, so an upgraded cluster could have filled its disks. It now waits for room.
+And compacted topics would have been copied whole every hour, however large. Owners now report their bytes, and the logs last as long as clients take to append as many.
 
-A new owner that serves before it has rewritten its topics needs no new channel to expiry. Its partition stays unsettled and names the former log until then, which keeps that log replayable and keeps the range out of every sweep.
+## Idle kept topics as bytes
+
+A kept topic was an object for good, because background work might have it. Now that work holds it, and lets go when it ends (`Topic.hold`). A held topic goes on counting as packed, so a round doesn't make a node look fuller.
+
+| a topic with a name of 16 bytes, a producer and five batches | its bytes | counts as |
+| --- | ---: | ---: |
+| plain | 100 | 256 |
+| kept, before | an object | 1,120 |
+| kept, now | 175 | 337 |
+
+So packing still shows in the memory, by 75 bytes. The patrol also unpacks 20,000 kept topics a second, and a hand-over decodes each where it only measures a plain one. Neither was timed.
+
+## What it costs a split
+
+`packed-split.yaml` is `hot-split` with logs of 20 s, so every topic is packed 180 times as often as with an hour. It was cut to 36 s, and the three variants took turns on one build, on a machine with 32 cores that ran nothing else.
+Its host was busy at first, so the table has how long the cores waited for it. Every run kept every promise.
+
+| variant | cores' wait for the host, s | worst second, ms | longest wait, ms | servers' cores | MB/s into packs, on all disks |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| no packing | 1,804 | 113 | 242 | 7.5 | |
+| no packing | 307 | 12 | 31 | 6.3 | |
+| as many rewrites as the memory allows | 2,368 | **1,368** | **2,900** | 10.0 | 40 |
+| the same | 116 | **53** | **586** | 14.4 | 110 |
+| an eighth as many | 760 | **32** | 70 | 9.0 | 12 |
+| the same | 1 | 17 | 34 | 10.2 | 30 |
+
+At full speed packing shows plainly, and the quieter run had a second with a p99 of 498 ms early on. With an eighth it hardly does, but it then packs half of what this workload appends, which is about 70 MB/s on all disks.
+So an owner begins gently, and goes to full speed when a round has taken as long as the logs last. That combination hasn't been timed. An owner that takes more than about 10 MB/s will spend part of each hour at full speed.
+The time goes to reading scattered batches: 1.6 cores in the bookies, 1.4 on links and 1.6 in the background threads.
+
+**A wrong guess:** that this workload packed at all. The lease holder waited an hour before its first choice, and then for dead bytes, which a busy log has few of.
+
+## What it keeps
+
+[The manual](../docs/performance.md#storage) has the figures of `workloads/extra/storage-cost`.
+
+## Checks
+
+`PackSimulationTest` passed 1,000 new seeds at commit 3585f3f. `ReclaimSimulationTest` has packing begin and stop under faults, for ordinary topics.
+[Independent testing](independent-checks.md) ran it on real processes with full and lost disks, restores, forks and a bucket that lies, and found no loss, and [one leak](bugs/objects-await-a-commit.md). That was before the gentle pace and the bound on stays.
+
+## What is left
+
+1. **A rewrite reads each topic's tail by itself.** Sharing one `BatchPass` would read each entry less often, and is the way to pack at full speed unnoticed.
+2. **Restoring an earlier backup** could use the newer packs, if a restore listed the ledgers that the disks have. That is what stands between packing and the default.
+3. **Packs that are mostly dead behind a live record** stay for their whole stay. `Archive.Need` would need the bytes in each log.
+4. **A loss is too dear.** `soundEntries` gives one front, so a written-off ledger has all older ones of its pack copied again. And any search after a loss reads every pack, uploaded ones too.
+5. **Compacted topics** still use the owner's log, because a search after a loss goes by the order of their blocks in one log. A block's `Provenance` would need a stamp.
+6. **A kept topic stores its ages every ten minutes,** and is in about ten checkpoints of the logs. That is about 15 KB on the disks by calculation, which is more than a shipment's packed events take.
