@@ -104,7 +104,10 @@ A stock consumer has one fetch under way at each node. If that one waits for qui
 An arrival now ends such waits, and the next ones last for half the time since then. A fixed short wait was rejected, since a thousand consumers would poll at that rate for all its length.
 
 `stock-split` showed no gain, since its readers' fetches are short anyway. librdkafka's consumer waited 570 ms in a typical move, with the change and without.
-As far as we remember, it backs off for `fetch.error.backoff.ms` after any partition's error, which is 500 ms, so it would do the same on Kafka. Hiding that would take passing fetches on too, which wasn't built.
+By its source, it backs off for `fetch.error.backoff.ms` after any partition's error, which is 500 ms, so it would do the same on Kafka.
+
+The former owner could name the new one as the *preferred replica* instead of refusing. By that source, librdkafka follows it at once, once a minute for each partition. That wasn't built, since the client then keeps its stale leader,
+and returns there whenever the new owner says that its offset is too high. So the former owner must redirect each reader only once.
 
 ## Where the split's second goes now
 
