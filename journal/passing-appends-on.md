@@ -103,7 +103,9 @@ On the first form of the new hand-over, `PassingSimulationTest` failed 12 of 29 
 A stock consumer has one fetch under way at each node. If that one waits for quiet topics at the destination, the consumer can't ask there for the topics that have moved, for up to 500 ms. That was found by reading.
 An arrival now ends such waits, and the next ones last for half the time since then. A fixed short wait was rejected, since a thousand consumers would poll at that rate for all its length.
 
-`stock-split` showed no gain, since its readers' fetches are short anyway. librdkafka's consumer waited 570 ms in a typical move, with the change and without.
+It first applied to every stock client, and the comparison with Kafka noticed an early answer. It now applies only to Java's consumer, which alone is given the new leader's name and turns at once. For that one, the difference from Kafka is deliberate.
+
+`stock-split` showed no gain, since its readers' fetches are short anyway. librdkafka's consumer waited 570 ms in a typical move, even when the change applied to it.
 By its source, it backs off for `fetch.error.backoff.ms` after any partition's error, which is 500 ms, so it would do the same on Kafka.
 
 The former owner could name the new one as the *preferred replica* instead of refusing. By that source, librdkafka follows it at once, once a minute for each partition. That wasn't built, since the client then keeps its stale leader,

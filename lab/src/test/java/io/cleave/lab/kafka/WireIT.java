@@ -285,8 +285,11 @@ class WireIT {
 
     /** Its consumer sends that node no other fetch meanwhile. */
     @Test
-    void aStockFetchThatWaitsEndsWhenAnotherRangeComesToItsNode() throws IOException {
+    void aJavaFetchThatWaitsEndsWhenAnotherRangeComesToItsNode() throws IOException {
         try (RawClient writer = RawClient.toOwner(stock, "awaited")) {
+            writer.call(
+                    new ApiVersionsRequestData().setClientSoftwareName("apache-kafka-java"),
+                    new ApiVersionsResponseData());
             assertThat(writer.produce(append("awaited"))).isEqualTo(Errors.NONE);
             int node = stock.ownerOf("awaited");
             String coming = stock.oneNameInEachRoutingPartition().stream()

@@ -54,6 +54,10 @@ final class Poll {
     private final FetchedBytes fetched = new FetchedBytes(ByteBufAllocator.DEFAULT);
     private final int minBytes;
     private final long waitNanos;
+
+    /** Whether its reader comes here as soon as a former owner has refused it. Any other backs off first, and keeps its whole wait. */
+    private final boolean turnsAtOnce;
+
     private final Map<SessionCursor, PollResult> findings = new LinkedHashMap<>();
 
     /** Null unless its reader is one of a crowd that keeps up. */
@@ -103,6 +107,7 @@ final class Poll {
         long askedNanos = TimeUnit.MILLISECONDS.toNanos(FetchMessages.waitMillis(asked));
         waitNanos =
                 mode == FetchMode.LIVE ? api.watches().alignedWait(request.arrivedAtNanos(), askedNanos) : askedNanos;
+        turnsAtOnce = mode == FetchMode.STOCK && request.client().takesLeadersFromFetches();
         worthAnswering = report.holdsRefusals();
     }
 
@@ -135,7 +140,7 @@ final class Poll {
 
     private void advance() {
         long began = request.arrivedAtNanos();
-        long allowedNanos = mode == FetchMode.STOCK ? api.watches().waitOfStockReader(began, waitNanos) : waitNanos;
+        long allowedNanos = turnsAtOnce ? api.watches().waitOfStockReader(began, waitNanos) : waitNanos;
         long nanosLeft = began + allowedNanos - System.nanoTime();
         worthAnswering |= backlogBytes >= (outOfTime || nanosLeft <= 0 ? 1 : minBytes);
         List<SessionCursor> due = worthAnswering && coversEnough() ? List.of() : takeDue();
