@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator;
 
+import io.cleave.core.table.Child;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.OperatorRequest;
@@ -211,6 +212,36 @@ class SheddingTest {
         cluster.run(120_000);
         assertThat(cluster.hotPartitions()).hasSize(1);
         assertThat(cluster.stage.table.partitions()).hasSize(partitions + 1);
+    }
+
+    @Test
+    void thePiecesOfAnOperatorsSplitAreLeftAsTheyAreForACooldown() {
+        cluster.hotRate = 150_000;
+        cluster.run(10_000);
+        Split split = cluster.stage.split(cluster.hotPartitions().get(1).id());
+        cluster.run(1000);
+        List<HashRange> pieces = split.children().stream().map(Child::range).toList();
+
+        cluster.hotRate = 100;
+        cluster.run(200_000);
+        assertThat(cluster.hotPartitions()).extracting(Partition::range).containsAll(pieces);
+        cluster.run(200_000);
+        assertThat(cluster.hotPartitions()).hasSize(2);
+    }
+
+    @Test
+    void aLoadThatHasRisenAndLeftRoomMovesWholeOffASlowMachine() {
+        cluster = new NoisyCluster(24, 12);
+        cluster.hotRate = 2000;
+        cluster.run(35_000);
+        cluster.hotRate = BEARABLE_IF_STARVED;
+        cluster.run(2000);
+        cluster.stolenCores[0] = 2.8;
+        cluster.run(1000);
+
+        assertThat(cluster.hotPartitions())
+                .singleElement()
+                .matches(hot -> cluster.stolenFrom(hot.owner().node()) == 0);
     }
 
     @Test

@@ -21,7 +21,7 @@ final class Outbox {
     private static final int MOST_SLOWNESS = 10;
 
     /** A request with more appends than this waits for proportionally less. */
-    private static final double FEW_APPENDS = 2;
+    private static final double FEW_APPENDS = 6;
 
     /** What a connection to a node is for. */
     enum Lane {

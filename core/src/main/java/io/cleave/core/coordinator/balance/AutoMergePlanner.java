@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator.balance;
 
+import io.cleave.core.table.Phase;
 import io.cleave.core.coordinator.membership.SlowNodes;
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.coordinator.request.PolicyVerdict;
@@ -69,6 +70,9 @@ final class AutoMergePlanner {
     private final Queue<Split> started = new ArrayDeque<>();
     private boolean hasInherited;
 
+    /** When each piece of an operator's split was made. Without a limit, it stays as it is for a cooldown. */
+    private final Map<HashRange, Long> operatorsPieces = new HashMap<>();
+
     AutoMergePlanner(
             int leastLoad,
             TermClock time,
@@ -90,6 +94,7 @@ final class AutoMergePlanner {
         streaks.follow(index);
         followCuts(table);
         Policy policy = table.policy();
+        operatorsPieces.values().removeIf(at -> policy.hasLimits() || time.since(at) >= policy.cooldownMs());
         if (policy.hasLimits() && policy.mergeBelow() == 0) {
             return List.of(PolicyVerdict.nothing("merging is off"));
         }
@@ -103,6 +108,8 @@ final class AutoMergePlanner {
                             == seededRange(upper.range().last(), table)) {
                 boolean cold = isCold(lower, upper, table)
                         && relayed.mayMerge(lower, upper)
+                        && !operatorsPieces.containsKey(lower.range())
+                        && !operatorsPieces.containsKey(upper.range())
                         && !policy.isPinned(lower.range())
                         && !policy.isPinned(upper.range());
                 // A merge is never urgent, so any warmth starts the wait again.
@@ -121,6 +128,12 @@ final class AutoMergePlanner {
 
     void noteStarted(Split split) {
         started.add(split);
+    }
+
+    void noteOpen(Split split) {
+        if (split.kind() == Split.Kind.SPLIT && !split.isPolicys() && split.phase() == Phase.CUTOVER) {
+            split.children().forEach(child -> operatorsPieces.put(child.range(), time.now()));
+        }
     }
 
     private void followCuts(Table table) {

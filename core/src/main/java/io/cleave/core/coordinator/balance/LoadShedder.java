@@ -297,7 +297,7 @@ final class LoadShedder {
                         : placement.lightestFirst().stream()
                                 .filter(node -> node.id() != trouble.owner().id()
                                         && (placement.weightOf(node) < loadOf(partition) / 2
-                                                || troubles.hasCpuToSpare(node)))
+                                                || (trouble.isClimbing() && troubles.hasCpuToSpare(node))))
                                 .count();
                 if (Math.max(able.size(), others) >= ways - 1) {
                     takers.removeAll(List.copyOf(able.subList(0, Math.min(able.size(), ways - 1))));

@@ -95,6 +95,7 @@ public final class PolicyRunner {
 
     public void tick(TableIndex index) {
         Table table = index.table();
+        index.openSplits().forEach(cold::noteOpen);
         if (time.since(shedAt) >= SHED_EVERY_MS) {
             shedAt = time.now();
             shed(

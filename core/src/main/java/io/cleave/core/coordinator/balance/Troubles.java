@@ -182,9 +182,9 @@ final class Troubles {
         }
     }
 
-    /** Where most nodes are busy, a move costs more than it gains, unless its source has far more than the others. */
+    /** Where most nodes are busy or soon will be, a move costs more than it gains, unless its source has far more than the others. */
     boolean isBeyondHelp(Trouble trouble) {
-        return 2 * busyNodes > nodes && !standsOut(trouble.load());
+        return 2 * Math.max(busyNodes, climbingNodes) > nodes && !standsOut(trouble.load());
     }
 
     /** Its node's sum needn't show that, if the heat has just left another of its partitions. */
@@ -210,7 +210,7 @@ final class Troubles {
 
     /** It is fresher than the node's load. */
     boolean hasCpuToSpare(Member node) {
-        return slowNodes.strainOf(node.incarnation()).busyPercent() < AIM_PERCENT;
+        return slowNodes.strainOf(node.incarnation()).busyPercent() < NEARLY_FULL_PERCENT;
     }
 
     /** Whether it has shown any sign of trouble, however briefly. */
@@ -270,7 +270,9 @@ final class Troubles {
         boolean isTelling = busy >= TELLING_PERCENT;
         int needed = (int) Math.ceil(busy * (1 + watch.growth * PLANNED_FOR_MS) / AIM_PERCENT);
         int ways = willFill || busy >= BUSY_PERCENT ? Math.max(watch.isBehind ? WAYS_IF_BEHIND : 2, needed) : 1;
-        if (isTelling && rise > SOARED) {
+        // A rise that has ended and left room is no reason to divide what only needs a quicker machine.
+        boolean mayOutgrow = ways > 1 || watch.isBehind || watch.growth > 0;
+        if (isTelling && rise > SOARED && mayOutgrow) {
             ways = Math.max(ways, rise > SOARED * SOARED || watch.isBehind ? MOST_WAYS : WAYS_IF_BEHIND);
         } else if (watch.isBehind && cause == null && rise > RISEN) {
             // A starved node catches up in bursts, which are no rise.
