@@ -59,13 +59,16 @@ public final class ReplayCache {
      *
      * @param replay null while it is being read
      * @param bytes how much has been replayed
+     * @param isQuick whether the last read took only a moment
      * @param wakeAtNanos when to ask again, unless a read ends
      */
-    public record Followed(@Nullable Replay replay, long bytes, boolean isCaughtUp, long wakeAtNanos) {}
+    public record Followed(
+            @Nullable Replay replay, long bytes, boolean isCaughtUp, boolean isQuick, long wakeAtNanos) {}
 
     private final NodeEnvironment environment;
     private final Supplier<List<HashRange>> incoming;
     private final ToLongFunction<Incarnation> room;
+    private final long unpackedBytes;
     private final Replayer replayer;
     private final RangeRewinder rewinder;
     private final Map<Incarnation, Archive> archives = new HashMap<>();
@@ -82,9 +85,14 @@ public final class ReplayCache {
     /**
      * @param incoming the ranges that are on their way in, and may yet need a log
      * @param room how much more memory topics may take, for the sake of a writer's log
+     * @param unpackedBytes a replay whose topics count for less leaves them as objects
      */
     public ReplayCache(
-            NodeEnvironment environment, Supplier<List<HashRange>> incoming, ToLongFunction<Incarnation> room) {
+            NodeEnvironment environment,
+            Supplier<List<HashRange>> incoming,
+            ToLongFunction<Incarnation> room,
+            long unpackedBytes) {
+        this.unpackedBytes = unpackedBytes;
         this.room = room;
         this.environment = environment;
         this.incoming = incoming;
@@ -175,7 +183,8 @@ public final class ReplayCache {
             idleOrNot.replay.window.hurry();
         }
         if (archive != null) {
-            readLive(writer, archive, 0, reportOf(writer, archive));
+            // Unlike the bookies, the store knows the very end of a log that has just been closed.
+            readLive(writer, archive, environment.logs().knownDurable(writer.logId()), reportOf(writer, archive));
         }
     }
 
@@ -188,9 +197,20 @@ public final class ReplayCache {
         if (archive != null) {
             archive.replay.widen();
             archive.replay.window.followerReads();
-            readLive(writer, archive, 0, whenRead);
+            readLive(writer, archive, probe(archive), whenRead);
         }
         return archive != null;
+    }
+
+    /** Keeps a follower's replay as it is. A read that nobody else needs is broken off. */
+    void rest(Incarnation writer) {
+        Archive archive = archives.get(writer);
+        if (archive != null) {
+            archive.wantedAtNanos = environment.clock().nanos();
+            if (!isNeeded(archive) && !archive.closing) {
+                archive.replay.window.rest();
+            }
+        }
     }
 
     /** Whether a replay of that live log has the range, and was up to date a moment ago. */
@@ -219,12 +239,14 @@ public final class ReplayCache {
         long dueAt = archive.pursuit.endedAtNanos() + restNanos;
         if (!archive.reading && dueAt <= now && !(isSealed && archive.replay.reaches(entries))) {
             archive.replay.window.destinationReads(need == Need.NOW || need == Need.AT_ONCE);
-            readLive(writer, archive, target, () -> {});
+            readLive(
+                    writer, archive, target > 0 ? CompletableFuture.completedFuture(target) : probe(archive), () -> {});
         }
         return new Followed(
                 archive.reading ? null : archive.replay,
                 archive.replay.bytes(),
                 archive.pursuit.isCaughtUp(now),
+                archive.pursuit.isQuick(),
                 archive.reading ? Long.MAX_VALUE : dueAt);
     }
 
@@ -325,6 +347,7 @@ public final class ReplayCache {
             }
         }
         archive.replay.limit.setRoom(bytes);
+        archive.replay.limit.unpackedBytes = unpackedBytes;
     }
 
     private Archive wanted(Incarnation writer) {
@@ -333,16 +356,14 @@ public final class ReplayCache {
         return archive;
     }
 
-    /** @param entries how many to read, or 0 for as many as the bookies say are durable */
-    private void readLive(Incarnation writer, Archive archive, long entries, Runnable whenRead) {
+    /** @param durable how many entries to read */
+    private void readLive(Incarnation writer, Archive archive, CompletableFuture<Long> durable, Runnable whenRead) {
         Replay sofar = archive.replay;
         // What couldn't be read may be gone for good, and then only a later checkpoint helps.
         boolean hasFailed = archive.pursuit.hasFailed();
         archive.wasReadAhead = true;
         archive.pursuit.began(environment.clock().nanos());
         allotRoom(writer, archive);
-        CompletableFuture<Long> durable =
-                entries > 0 ? CompletableFuture.completedFuture(entries) : probe(sofar, archive.saidDurable);
         afterRead(
                 archive,
                 durable.thenCompose(end -> (hasFailed ? replayer.advance(sofar, end) : replayer.keepUp(sofar, end))
@@ -358,7 +379,9 @@ public final class ReplayCache {
     }
 
     /** Bookies don't know that a log's last entry is durable, and know nothing at all of one whose ledger is still empty. */
-    private CompletableFuture<Long> probe(Replay sofar, long saidDurable) {
+    private CompletableFuture<Long> probe(Archive archive) {
+        Replay sofar = archive.replay;
+        long saidDurable = archive.saidDurable;
         long known = Math.max(saidDurable, sofar.next());
         return environment.logs().knownDurableBeyond(sofar.logId(), known).thenApply(end -> Math.max(end, saidDurable));
     }
@@ -392,7 +415,7 @@ public final class ReplayCache {
 
     private CompletableFuture<Replay> replayToTheEnd(Replay sofar, long end) {
         Logs logs = environment.logs();
-        return replayer.advance(sofar, end)
+        return replayer.finish(sofar, end)
                 .thenCompose(whole -> logs.mayBeCutShort(whole.logId())
                         ? withEarlierHolders(whole, end)
                         : CompletableFuture.completedFuture(whole))
