@@ -49,6 +49,10 @@ final class NoisyCluster {
     private double[] rates;
 
     NoisyCluster(int nodes, int machines) {
+        this(nodes, machines, 4 * nodes);
+    }
+
+    NoisyCluster(int nodes, int machines, int partitions) {
         stolenCores = new double[machines];
         backlogs = new double[nodes];
         rates = new double[nodes];
@@ -56,7 +60,7 @@ final class NoisyCluster {
                 .mapToObj(node -> new Actor(node, Address.ANY_DISK, "m" + node % machines))
                 .toList();
         founders.forEach(node -> node.heartbeatMs = 200);
-        stage = new ScriptedCluster(founders, 4 * nodes, FormatLevel.newest());
+        stage = new ScriptedCluster(founders, partitions, FormatLevel.newest());
         hot = stage.ownedBy(0).get(0).range();
         stage.heatOf = this::rateOf;
     }

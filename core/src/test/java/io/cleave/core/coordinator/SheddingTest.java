@@ -284,6 +284,19 @@ class SheddingTest {
     }
 
     @Test
+    void aSlowNodeWithManyPartitionsLosesSeveralInEachRingVersion() {
+        cluster = new NoisyCluster(120, 120, 120 * 40);
+        cluster.hotRate = 20;
+        cluster.run(5000);
+        long ringBefore = cluster.stage.table.ringVersion();
+        cluster.stolenCores[0] = 4;
+        cluster.run(36_000);
+
+        assertThat(cluster.stage.ownedBy(0)).isEmpty();
+        assertThat(cluster.stage.table.ringVersion() - ringBefore).isLessThanOrEqualTo(25);
+    }
+
+    @Test
     void aFullOwnersPartitionIsSpreadUntilNoQueueIsLeft() {
         cluster.hotRate = 400_000;
         cluster.run(1000);

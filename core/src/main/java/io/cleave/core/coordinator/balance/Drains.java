@@ -1,5 +1,7 @@
 package io.cleave.core.coordinator.balance;
 
+import io.cleave.core.table.Incarnation;
+import java.util.function.Function;
 import io.cleave.core.coordinator.membership.FailureDetector;
 import io.cleave.core.coordinator.membership.Placement;
 import io.cleave.core.coordinator.state.PartitionLoads;
@@ -12,7 +14,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -23,6 +24,11 @@ final class Drains {
     private static final int SLOW_MOVES_IN_A_ROW = 32;
 
     private static final long MS_PER_SLOW_MOVE = 1000;
+
+    private static final int MANY_PARTITIONS = 16;
+
+    /** Of the moves that begin together, each after the first costs only one part in so many. */
+    private static final int CHEAPER_TOGETHER = 4;
 
     private final TermClock time;
     private final FailureDetector failureDetector;
@@ -37,29 +43,44 @@ final class Drains {
         this.loads = loads;
     }
 
-    /** The heaviest partition or, if nobody has memory for that, the smallest. */
-    Optional<Move> next(TableIndex index) {
+    /**
+     * The moves of one commit. That is the heaviest partition or, if nobody has memory for that, the smallest. A slow machine with many
+     * loses several together, which then share their ring versions too.
+     */
+    List<Move> next(TableIndex index, long open, int mostAtOnce) {
         boolean hasBudget = slowMovesEarnedAt - time.now() < SLOW_MOVES_IN_A_ROW * MS_PER_SLOW_MOVE;
         List<Partition> left = retiring(index)
                 .filter(member -> mustGo(member) || (hasBudget && failureDetector.slowNodes.isSlow(member.id())))
                 .flatMap(member -> movable(member, index))
+                .sorted(Comparator.comparingDouble(urgencyIn(index)).reversed())
                 .toList();
         if (left.isEmpty()) {
-            return Optional.empty();
+            return List.of();
+        }
+        Incarnation first = left.get(0).owner();
+        boolean isSlow = !mustGo(index.memberOf(first));
+        int together = isSlow && index.ownedBy(first).size() >= MANY_PARTITIONS ? Math.max(1, mostAtOnce / 2) : 1;
+        if (open + together > mostAtOnce) {
+            return List.of();
         }
         Placement placement = new Placement(index, failureDetector, loads);
-        return Stream.of(
-                        Collections.max(left, Comparator.comparingDouble(urgencyIn(index))),
-                        Collections.min(left, Comparator.comparingLong(loads::heapBytesOf)))
-                .flatMap(partition -> placement
-                        .destination(
-                                index.memberOf(partition.owner()),
-                                List.of(),
-                                loads.totalOf(partition),
-                                loads.heapBytesOf(partition))
-                        .map(to -> new Move(partition, to))
-                        .stream())
-                .findFirst();
+        Function<Partition, Stream<Move>> place = partition -> placement
+                .destination(
+                        index.memberOf(partition.owner()),
+                        List.of(),
+                        loads.totalOf(partition),
+                        loads.heapBytesOf(partition))
+                .map(to -> new Move(partition, to))
+                .stream();
+        List<Move> moves = left.stream().limit(together).flatMap(place).toList();
+        if (moves.isEmpty()) {
+            moves = place.apply(Collections.min(left, Comparator.comparingLong(loads::heapBytesOf)))
+                    .toList();
+        }
+        if (!moves.isEmpty() && !mustGo(index.memberOf(moves.get(0).partition().owner()))) {
+            slowMovesEarnedAt = Math.max(slowMovesEarnedAt, time.now()) + MS_PER_SLOW_MOVE + MS_PER_SLOW_MOVE * (moves.size() - 1) / CHEAPER_TOGETHER;
+        }
+        return moves;
     }
 
     /** Of slow machines' partitions, first those whose clients wait the longest in all. They come after any that must go. */
@@ -77,12 +98,6 @@ final class Drains {
                                             1,
                                             waitMicros.getOrDefault(owner.info().machine(), 0L)));
         };
-    }
-
-    void started(Move move, TableIndex index) {
-        if (!mustGo(index.memberOf(move.partition().owner()))) {
-            slowMovesEarnedAt = Math.max(slowMovesEarnedAt, time.now()) + MS_PER_SLOW_MOVE;
-        }
     }
 
     private boolean mustGo(Member member) {

@@ -115,10 +115,11 @@ final class NoisyOwners {
         Set<String> taken = hot.stream().map(each -> machineOf(each, index)).collect(Collectors.toSet());
         SlowNodes slowNodes = failureDetector.slowNodes;
         Placement placement = new Placement(index, failureDetector, loads);
+        double mostWeight = placement.weightOf(index.memberOf(partition.owner())) - loads.totalOf(partition) / 2;
         return placement.lightestFirst().stream()
                 .filter(node -> !taken.contains(node.info().machine()) && !failureDetector.isRetiring(node))
                 .filter(node -> !placement.isRisky(node) && placement.hasRoom(node, loads.heapBytesOf(partition)))
-                .filter(node -> placement.weightOf(node) < loads.totalOf(partition) / 2)
+                .filter(node -> placement.weightOf(node) < mostWeight)
                 .anyMatch(node -> slowNodes.likelyNoiseOf(node.info().machine()) + MARGIN <= noiseOf(partition, index));
     }
 

@@ -190,11 +190,9 @@ public final class Rebalancer {
                 || !index.ownedBy(Incarnation.NONE).isEmpty()) {
             return;
         }
-        if (open < Math.min(MAX_DRAINS_AT_ONCE, 2 + table.members().size() / 20)) {
-            drains.next(index).ifPresent(move -> {
-                drains.started(move, index);
-                open(List.of(move), "to empty its node", draft, table);
-            });
+        int mostDrains = Math.min(MAX_DRAINS_AT_ONCE, 2 + table.members().size() / 20);
+        if (open < mostDrains) {
+            open(drains.next(index, open, mostDrains), "to empty its node", draft, table);
         }
         if (!draft.isEmpty()) {
             // A node that is being stopped won't wait long, so the next move doesn't wait for the next look.

@@ -43,6 +43,7 @@ final class Troubles {
     /** While all nodes start, or all get far more to do, code is cold and clients catch up. That passes by itself. */
     private static final long UPHEAVAL_PROOF_MS = 3000;
 
+    private static final int LEAST_OWNERS_TO_COMPARE = 2;
     private static final long COLD_MS = 15_000;
 
     /** A healthy log's appends wait for about one write, or for a linger. */
@@ -104,6 +105,7 @@ final class Troubles {
     private double allLatest;
 
     private int nodes;
+    private int owners;
     private int coldNodes;
     private int risenNodes;
     private int busyNodes;
@@ -163,6 +165,7 @@ final class Troubles {
         allLatest = 0;
         risenNodes = 0;
         nodes = 0;
+        owners = 0;
         coldNodes = 0;
         busyNodes = 0;
         climbingNodes = 0;
@@ -172,6 +175,7 @@ final class Troubles {
                 allLatest += load.latest();
                 risenNodes += load.latest() > RISEN * load.steady() ? 1 : 0;
                 nodes++;
+                owners += index.ownedBy(member.incarnation()).isEmpty() ? 0 : 1;
                 coldNodes += failureDetector.writableForMs(member.incarnation()) < COLD_MS ? 1 : 0;
                 Watch watch = watches.get(member.incarnation());
                 boolean isBusy = (watch != null && watch.isBehind)
@@ -201,11 +205,11 @@ final class Troubles {
 
     /** Whether few nodes' loads climb, while most nodes are warm and have CPU left. */
     private boolean climbsAlone() {
-        return climbingNodes <= Math.max(1, nodes / 4) && 2 * Math.max(coldNodes, busyNodes) <= nodes;
+        return climbingNodes <= Math.max(1, owners / 4) && 2 * Math.max(coldNodes, busyNodes) <= nodes;
     }
 
     private boolean isInUpheaval() {
-        return 2 * coldNodes > nodes || 4 * risenNodes > 3 * nodes;
+        return 2 * coldNodes > nodes || 4 * risenNodes > 3 * Math.max(owners, LEAST_OWNERS_TO_COMPARE);
     }
 
     /** It is fresher than the node's load. */
