@@ -14,7 +14,7 @@ for those who keep them, but for more threads on over 8 cores. **No larger node 
 | A heap that is a percentage of the machine | It would shrink the heap of every small container, and with it the limit on topics. Several nodes on a machine would each count on the same memory. |
 | More connections with the usual memory | Each may keep 96 KB of requests and answers outside any budget, so 32,768 could use up the direct memory. |
 | A larger tail of the log | It is touched at the start, and one log doesn't write faster for it. |
-| One node of each machine owns its load, and the others stand by | It would gain what one node on each machine gains. But the others would have compiled nothing and have no connections when they became heirs, and a failover would be eight times as large. An operator can run one node instead. |
+| One node of each machine owns its load, and the others stand by | It would gain what one node on each machine gains. But the others would have compiled nothing and have no connections when they became heirs, and a failover would be eight times as large. An operator can run one node instead. It was [built later](spare-nodes.md). |
 
 ## Slow syncs
 

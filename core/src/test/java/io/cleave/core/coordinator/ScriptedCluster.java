@@ -60,6 +60,7 @@ import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -157,18 +158,17 @@ final class ScriptedCluster implements Clock {
 
     /** @param founders in order of id, from 0 */
     ScriptedCluster(List<Actor> founders, int partitions, int formatLevel) {
-        this(founders, partitions, formatLevel, 0);
+        this(founders, partitions, formatLevel, usual -> usual);
     }
 
-    ScriptedCluster(List<Actor> founders, int partitions, int formatLevel, int followTopics) {
-        settings = new CoordinatorSettings(
+    ScriptedCluster(List<Actor> founders, int partitions, int formatLevel, UnaryOperator<CoordinatorSettings> change) {
+        settings = change.apply(new CoordinatorSettings(
                         SETTINGS.nodeTimeout(),
                         SETTINGS.grace(),
                         SETTINGS.splitDeadline(),
                         founders.size(),
                         SETTINGS.hotAbove())
-                .followingFrom(followTopics)
-                .relayingAbove(NoisyCluster.RELAY_ABOVE);
+                .relayingAbove(NoisyCluster.RELAY_ABOVE));
         commit(new Change.Seed("test", partitions), 1);
         if (formatLevel > FormatLevel.FIRST) {
             commit(new Change.RaiseFormatLevel(formatLevel), 1);

@@ -15,6 +15,7 @@ import java.time.Duration;
  * @param followTopics the topics from which a node's log has followers, however busy those are; 0 is never.
  * @param relieveAbove the load from which a partition is worth a move to relieve its owner; 0 is never
  * @param relayAbove the rate from which nodes name relays; 0 is never
+ * @param leastOwners with so many owners in all, further nodes on their machines stand by; 0 is never
  */
 public record CoordinatorSettings(
         Duration nodeTimeout,
@@ -25,8 +26,12 @@ public record CoordinatorSettings(
         int followAbove,
         int followTopics,
         int relieveAbove,
-        int relayAbove) {
+        int relayAbove,
+        int leastOwners) {
     public static final int USUAL_RELIEVE_ABOVE = 1000;
+
+    /** So that a hot partition has somewhere to go, and one failure touches little. */
+    public static final int USUAL_LEAST_OWNERS = 32;
 
     /** A log with fewer topics is replayed in about the time that it takes to close it. */
     public static final int USUAL_FOLLOW_TOPICS = 20_000;
@@ -38,7 +43,7 @@ public record CoordinatorSettings(
             int foundingNodes,
             int hotAbove,
             int followAbove) {
-        this(nodeTimeout, grace, splitDeadline, foundingNodes, hotAbove, followAbove, 0, USUAL_RELIEVE_ABOVE, 0);
+        this(nodeTimeout, grace, splitDeadline, foundingNodes, hotAbove, followAbove, 0, USUAL_RELIEVE_ABOVE, 0, 0);
     }
 
     public CoordinatorSettings(
@@ -60,7 +65,8 @@ public record CoordinatorSettings(
                 followAbove,
                 topics,
                 relieveAbove,
-                relayAbove);
+                relayAbove,
+                leastOwners);
     }
 
     public CoordinatorSettings relievingAbove(int load) {
@@ -73,7 +79,8 @@ public record CoordinatorSettings(
                 followAbove,
                 followTopics,
                 load,
-                relayAbove);
+                relayAbove,
+                leastOwners);
     }
 
     public CoordinatorSettings relayingAbove(int rate) {
@@ -86,7 +93,22 @@ public record CoordinatorSettings(
                 followAbove,
                 followTopics,
                 relieveAbove,
-                rate);
+                rate,
+                leastOwners);
+    }
+
+    public CoordinatorSettings withLeastOwners(int owners) {
+        return new CoordinatorSettings(
+                nodeTimeout,
+                grace,
+                splitDeadline,
+                foundingNodes,
+                hotAbove,
+                followAbove,
+                followTopics,
+                relieveAbove,
+                relayAbove,
+                owners);
     }
 
     /** Whether slow and full owners lose load in this table. */
