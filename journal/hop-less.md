@@ -57,6 +57,25 @@ With steady delays that still settles at three or four.
 
 In the first, the bad seconds were those in which a piece's machine turned slow. So few large pieces are better than many.
 
+That run also showed three things to mend.
+
+- The policy merged a piece of the operator's split with its neighbour 23 s later, since the cut between those two was its own. An operator's pieces now stay for a cooldown.
+- A piece with 12,000 appends a second was split four ways when its messages turned slow, because its load had doubled since the traffic began. A rise that has ended and left room now divides nothing.
+- An owner there has 82 partitions, and emptying its machine took as many commits of intent. Up to eight now leave together, and each after the first counts for a quarter in the budget. Filling it again still takes a move at a time.
+
+With those, one owner to a machine and the default of 25,000, `NoisyOwnersTest` replays the recordings. No node is evicted, and no spare is called up.
+
+| nodes, recording | the hot range's pieces | its changes | hot appends that met trouble | ring versions | commits since the founding |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| 400, 2 | 4 | 5 | 0.9% | 97 | 403 |
+| 1,000, 1 | 4 | 6 | 0.2% | 161 | 674 |
+
+## A paced split's backlog
+
+After a frozen machine, the heir of a partition in a paced split had 45,000 appends a second and their backlog to itself, and the worst second was 4.0 s. With the range divided beforehand, the longest wait was 1.5 s, of which 0.92 went on noticing.
+**A paced or held parent still can't be divided.** It passes whole to a quick node, and a pace is lifted after 5 s. We considered setting the staying child free while the split is open. That only halves the load, turns the operator's split into a move,
+and needs every reader of the record to follow a change of its parent. Lifting the pace at once halves it too, but overrides the operator at each failover. Neither was built.
+
 ## On one machine
 
 `noisy-hosts.yaml` with `relay.above=10000` ran once on each commit, on an idle machine of 32 cores. The worst second was 807 ms on 3585f3f and 69 here, the typical wait 16.8 and 7.9, and the moves 78 and 28.
@@ -72,3 +91,17 @@ In `unasked` the heat leaves one range at the moment at which it begins to climb
 | Nodes report a rise at once, but a fall only in their next report or two. So the new owner didn't stand out, and all loads seemed to have risen, which asks for 2 to 3 s of proof. | A climb that would fill its node needs no proof while few nodes climb and most have CPU left. |
 | For the same reason no node seemed to have room. | The CPU in use, which each heartbeat has, counts too. |
 | Children were placed by their present load, so in one run two of seven went to the same node, which had 112,000 appends a second 5 s later. | The policy's children go to different nodes while there are any. |
+
+Each column is one run of `unasked`'s first two bursts, on an idle machine of 32 cores.
+
+| worst second's p99, ms | 3585f3f | with those changes | and `log.linger=60ms` |
+| --- | ---: | ---: | ---: |
+| the first split | 485 | 326 | 67 |
+| the first burst at its height | 477 | 276 | 260 |
+| the second burst | 2,163 | 1,294 | 561 |
+| the second split's ways | 4, on two nodes | 5 | 7 |
+
+**The target of 50 ms is out of the policy's reach.** With the heat spread evenly over eight nodes, the typical wait was 25 to 60 ms, and the servers used 8.7 of their 9 cores. The port took 2.3, the nodes' threads 1.7,
+the compilers 1.3 to 1.8 and the bookies' syncs 0.9. The longer linger saved only 0.2 cores over the run, so we didn't build a gap that grows with the CPU in use.
+The worst seconds were those in which the second burst's pieces were split again. So a climbing load now goes to every node that isn't nearly full, and nothing is split while most nodes' loads climb.
+The port had grown from 2.0 cores with the client's shorter gap, which now shrinks only from six appends in a request, and not from two.

@@ -1,4 +1,5 @@
 # The hot owner is well, but the machines that relay for it or keep its copies turn slow, one kind after another. Its writers should hardly notice.
+# At this rate relays need --setting relay.above=10000.
 name: slow-helpers
 cluster: {nodes: 9, machines: 9, partitions: 72}
 topics:

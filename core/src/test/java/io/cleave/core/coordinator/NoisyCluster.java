@@ -1,6 +1,7 @@
 package io.cleave.core.coordinator;
 
 import io.cleave.core.coordinator.ScriptedCluster.Actor;
+import io.cleave.core.coordinator.state.CoordinatorSettings;
 import io.cleave.core.metrics.RoundTrip;
 import io.cleave.core.metrics.Stages;
 import io.cleave.core.metrics.Strain;
@@ -10,10 +11,14 @@ import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Split;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -22,6 +27,7 @@ import java.util.stream.IntStream;
  */
 final class NoisyCluster {
     static final int CORES = 8;
+    static final int RECORDED_MACHINES = 50;
     static final int RELAY_ABOVE = 10_000;
     private static final int STEP_MS = 100;
 
@@ -45,14 +51,17 @@ final class NoisyCluster {
     private double appends;
     private double appendsThatMetTrouble;
 
+    private final int relayAbove;
     private final double[] backlogs;
     private double[] rates;
 
     NoisyCluster(int nodes, int machines) {
-        this(nodes, machines, 4 * nodes);
+        this(nodes, machines, 4 * nodes, usual -> usual);
     }
 
-    NoisyCluster(int nodes, int machines, int partitions) {
+    NoisyCluster(int nodes, int machines, int partitions, UnaryOperator<CoordinatorSettings> change) {
+        relayAbove = change.apply(ScriptedCluster.SETTINGS.relayingAbove(RELAY_ABOVE))
+                .relayAbove();
         stolenCores = new double[machines];
         backlogs = new double[nodes];
         rates = new double[nodes];
@@ -60,7 +69,7 @@ final class NoisyCluster {
                 .mapToObj(node -> new Actor(node, Address.ANY_DISK, "m" + node % machines))
                 .toList();
         founders.forEach(node -> node.heartbeatMs = 200);
-        stage = new ScriptedCluster(founders, partitions, FormatLevel.newest());
+        stage = new ScriptedCluster(founders, partitions, FormatLevel.newest(), change);
         hot = stage.ownedBy(0).get(0).range();
         stage.heatOf = this::rateOf;
     }
@@ -80,6 +89,18 @@ final class NoisyCluster {
             }
             stage.run(STEP_MS);
         }
+    }
+
+    /** Takes away the cores that the hosts withheld in one line of a recording. */
+    void steal(String second, int firstMachine) {
+        String[] cores = second.split(",", -1);
+        Arrays.setAll(
+                stolenCores, machine -> Double.parseDouble(cores[1 + (machine + firstMachine) % RECORDED_MACHINES]));
+    }
+
+    static List<String> recording(int number) throws IOException {
+        List<String> lines = Files.readAllLines(Path.of("../workloads/stolen-cores-" + number + ".csv"));
+        return lines.subList(1, lines.size());
     }
 
     /** The share of the hot appends whose owner had a queue, or had lost over 2.5 cores. */
@@ -108,7 +129,7 @@ final class NoisyCluster {
     }
 
     boolean hasRelays(int node) {
-        return hasManyWriters && rates[node] > 0.75 * RELAY_ABOVE;
+        return hasManyWriters && rates[node] > 0.75 * relayAbove;
     }
 
     double stolenFrom(int node) {

@@ -2,9 +2,10 @@ package io.cleave.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.coordinator.state.CoordinatorSettings;
+import io.cleave.core.table.Partition;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -14,7 +15,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A hot partition leaves a machine whose waits grow, before that is named as slow. */
 class NoisyOwnersTest {
     private static final int MACHINES = 16;
-    private static final int RECORDED_MACHINES = 50;
 
     private NoisyCluster cluster = calm(MACHINES);
 
@@ -54,22 +54,54 @@ class NoisyOwnersTest {
     @CsvSource({"1, 0.1", "2, 0.25"})
     void onTheRecordedMachinesItsPiecesSeldomMeetALargeLoss(int recording, double mostShareOfSeconds)
             throws IOException {
-        List<String> seconds = Files.readAllLines(Path.of("../workloads/stolen-cores-" + recording + ".csv"));
-        cluster = new NoisyCluster(4 * RECORDED_MACHINES, RECORDED_MACHINES);
+        cluster = new NoisyCluster(4 * NoisyCluster.RECORDED_MACHINES, NoisyCluster.RECORDED_MACHINES);
+
+        assertThat(shareOfSecondsThatMeetALargeLoss(recording)).isLessThan(mostShareOfSeconds);
+        assertThat(cluster.changes()).isLessThan(30);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"400, 2", "1000, 1"})
+    void withOneOwnerToAMachineTheRecordingsCauseFewChangesAndCallUpFewSpares(int nodes, int recording)
+            throws IOException {
+        cluster = new NoisyCluster(
+                nodes,
+                NoisyCluster.RECORDED_MACHINES,
+                2048,
+                usual -> usual.withLeastOwners(CoordinatorSettings.USUAL_LEAST_OWNERS)
+                        .relayingAbove(25_000));
+        cluster.rateOfEachNode = 255_000.0 / nodes;
+        long ringBefore = cluster.stage.table.ringVersion();
+        long ownersBefore = owners();
+
+        double share = shareOfSecondsThatMeetALargeLoss(recording);
+        assertThat(share).isLessThan(0.15);
+        assertThat(cluster.hotPartitions())
+                .noneMatch(hot -> cluster.hasRelays(hot.owner().node()));
+        assertThat(cluster.changes()).isLessThan(20);
+        assertThat(cluster.stage.table.ringVersion() - ringBefore).isLessThan(200);
+        assertThat(owners()).isLessThanOrEqualTo(ownersBefore + 4);
+        assertThat(cluster.stage.commits).noneMatch(commit -> commit.why().contains("evicted"));
+    }
+
+    /** In which the machine of any piece has lost over two cores, after a warm-up. */
+    private double shareOfSecondsThatMeetALargeLoss(int recording) throws IOException {
         cluster.hasManyWriters = true;
-        int warmUp = 30;
-        int met = 0;
-        for (int second = 1; second < seconds.size(); second++) {
-            String[] cores = seconds.get(second).split(",", -1);
-            Arrays.setAll(cluster.stolenCores, machine -> Double.parseDouble(cores[1 + machine]));
-            boolean meets = cluster.hotPartitions().stream()
-                    .anyMatch(hot -> cluster.stolenFrom(hot.owner().node()) > 2);
-            met += second > warmUp && meets ? 1 : 0;
+        List<Boolean> meets = new ArrayList<>();
+        for (String second : NoisyCluster.recording(recording)) {
+            cluster.steal(second, 0);
+            meets.add(cluster.hotPartitions().stream()
+                    .anyMatch(hot -> cluster.stolenFrom(hot.owner().node()) > 2));
             cluster.run(1000);
         }
+        return meets.stream().skip(30).mapToInt(met -> met ? 1 : 0).average().orElseThrow();
+    }
 
-        assertThat((double) met / (seconds.size() - warmUp)).isLessThan(mostShareOfSeconds);
-        assertThat(cluster.changes()).isLessThan(seconds.size() / 5);
+    private long owners() {
+        return cluster.stage.table.partitions().stream()
+                .map(Partition::owner)
+                .distinct()
+                .count();
     }
 
     private int hotMachine(int machines) {

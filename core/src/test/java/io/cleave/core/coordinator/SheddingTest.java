@@ -1,10 +1,10 @@
 package io.cleave.core.coordinator;
 
-import io.cleave.core.table.Child;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.table.Child;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
@@ -12,8 +12,6 @@ import io.cleave.core.table.Policy;
 import io.cleave.core.table.Split;
 import io.cleave.core.topic.TopicMemory;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +23,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A real coordinator sheds load among the scripted nodes of a {@link NoisyCluster}. */
 class SheddingTest {
-    private static final int RECORDED_MACHINES = 50;
     private static final double BEARABLE_IF_STARVED = 25_000;
     private static final Split.Terms PACED = new Split.Terms(10, false, -1, "ada", "");
 
@@ -285,7 +282,7 @@ class SheddingTest {
 
     @Test
     void aSlowNodeWithManyPartitionsLosesSeveralInEachRingVersion() {
-        cluster = new NoisyCluster(120, 120, 120 * 40);
+        cluster = new NoisyCluster(120, 120, 120 * 40, usual -> usual);
         cluster.hotRate = 20;
         cluster.run(5000);
         long ringBefore = cluster.stage.table.ringVersion();
@@ -396,13 +393,10 @@ class SheddingTest {
     @CsvSource({"400, 2, 170", "1000, 1, 185"})
     void theRecordedSlowMachinesCauseFewMovesAndNoEviction(int nodes, int recording, int mostRingVersions)
             throws IOException {
-        List<String> seconds = Files.readAllLines(Path.of("../workloads/stolen-cores-" + recording + ".csv"));
-        cluster = new NoisyCluster(nodes, RECORDED_MACHINES);
+        cluster = new NoisyCluster(nodes, NoisyCluster.RECORDED_MACHINES);
         long ringBefore = cluster.stage.table.ringVersion();
-        for (String second : seconds.subList(1, seconds.size())) {
-            String[] cores = second.split(",", -1);
-            Arrays.setAll(
-                    cluster.stolenCores, machine -> Double.parseDouble(cores[1 + (machine + 7) % RECORDED_MACHINES]));
+        for (String second : NoisyCluster.recording(recording)) {
+            cluster.steal(second, 7);
             cluster.run(1000);
         }
 

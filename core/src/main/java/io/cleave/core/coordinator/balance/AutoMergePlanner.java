@@ -1,6 +1,5 @@
 package io.cleave.core.coordinator.balance;
 
-import io.cleave.core.table.Phase;
 import io.cleave.core.coordinator.membership.SlowNodes;
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.coordinator.request.PolicyVerdict;
@@ -10,6 +9,7 @@ import io.cleave.core.coordinator.state.TermClock;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Child;
 import io.cleave.core.table.Partition;
+import io.cleave.core.table.Phase;
 import io.cleave.core.table.Policy;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;

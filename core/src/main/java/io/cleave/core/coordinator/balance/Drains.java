@@ -1,19 +1,19 @@
 package io.cleave.core.coordinator.balance;
 
-import io.cleave.core.table.Incarnation;
-import java.util.function.Function;
 import io.cleave.core.coordinator.membership.FailureDetector;
 import io.cleave.core.coordinator.membership.Placement;
 import io.cleave.core.coordinator.state.PartitionLoads;
 import io.cleave.core.coordinator.state.TableIndex;
 import io.cleave.core.coordinator.state.TermClock;
 import io.cleave.core.metrics.ClusterWaits.Culprit;
+import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Partition;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -78,7 +78,9 @@ final class Drains {
                     .toList();
         }
         if (!moves.isEmpty() && !mustGo(index.memberOf(moves.get(0).partition().owner()))) {
-            slowMovesEarnedAt = Math.max(slowMovesEarnedAt, time.now()) + MS_PER_SLOW_MOVE + MS_PER_SLOW_MOVE * (moves.size() - 1) / CHEAPER_TOGETHER;
+            slowMovesEarnedAt = Math.max(slowMovesEarnedAt, time.now())
+                    + MS_PER_SLOW_MOVE
+                    + MS_PER_SLOW_MOVE * (moves.size() - 1) / CHEAPER_TOGETHER;
         }
         return moves;
     }
