@@ -24,7 +24,7 @@ final class CiWorkloads {
         Path report = folder.resolve(name + ".json");
 
         Invocation run =
-                Invocation.of("lab", "run", file.toString(), "--setting=relief.above=0", "--report", report.toString());
+                Invocation.of("lab", "run", file.toString(), "--report", report.toString());
 
         assertThat(run.succeeded().output()).doesNotContain("ended by itself");
         assertThat(report).content().containsPattern("\"ok\" ?: ?true");
