@@ -63,7 +63,18 @@ That run also showed three things to mend.
 - A piece with 12,000 appends a second was split four ways when its messages turned slow, because its load had doubled since the traffic began. A rise that has ended and left room now divides nothing.
 - An owner there has 82 partitions, and emptying its machine took as many commits of intent. Up to eight now leave together, and each after the first counts for a quarter in the budget. Filling it again still takes a move at a time.
 
-With those, one owner to a machine and the default of 25,000, `NoisyOwnersTest` replays the recordings. No node is evicted, and no spare is called up.
+A third run had the defaults and worse machines, whose hosts withheld 71 cores. Its worst second was 220 ms, or 102 without the slow load machines, and it made 735 moves.
+
+| seen | why | now |
+| --- | --- | --- |
+| About 470 moves evened the nodes out. | After any eviction, a node over 1.2 times the mean is relieved. A hot piece stays, so its owner lost most of its 82 other partitions, and got them back when the piece left. | From 24 owners on, a hot partition doesn't count against a node that uses under 70% of its CPU. |
+| A load of 12,632 was split eight ways as the traffic began, and then a piece of 6,712 again. | Both had doubled, and their owners were behind. But those were slow, not full. | That takes a full owner. The rule for starved ones goes by the partition's share of the CPU, and no piece is under 3,000 unless its load climbs. |
+| The operator's split left 63% of the appends in one child. | Probably the busiest topic, which is over a third of such a piece and comes in few batches. The cut went by cost. | The cut goes half by the records. |
+| In the worst second, 94% of the late appends came from one load machine, and the p99 was 211 ms. | That fits a lost packet and TCP's 200 ms, which wasn't proved. Over the run, the client's own wait was 28 of the slowest appends' 129 ms. | Nothing has changed. |
+
+Emptying and evening out still have a budget each, of about one commit a second.
+
+With the first three changes, one owner to a machine and the default of 25,000, `NoisyOwnersTest` replays the recordings. No node is evicted, and no spare is called up.
 
 | nodes, recording | the hot range's pieces | its changes | hot appends that met trouble | ring versions | commits since the founding |
 | --- | ---: | ---: | ---: | ---: | ---: |

@@ -294,6 +294,38 @@ class SheddingTest {
     }
 
     @Test
+    void inALargeClusterANodeWithRoomKeepsItsOtherPartitionsBesideAHotOne() {
+        cluster = new NoisyCluster(32, 32, 32 * 40, usual -> usual);
+        cluster.rateOfEachNode = 5000;
+        cluster.hotRate = 7000;
+        cluster.run(5000);
+        cluster.stage.nodes.get(9).silent = true;
+        cluster.run(3000);
+        cluster.stage.nodes.get(9).silent = false;
+        cluster.run(70_000);
+
+        assertThat(cluster.stage.ownedBy(9)).hasSizeGreaterThan(30);
+        assertThat(cluster.stage.ownedBy(0)).hasSizeGreaterThanOrEqualTo(39);
+    }
+
+    @Test
+    void aPieceThatHasJustGrownOnlyMovesWhenItsSlowOwnerFallsBehind() {
+        cluster = new NoisyCluster(24, 12);
+        cluster.rateOfEachNode = 5000;
+        cluster.capacity = 22_000;
+        cluster.hotRate = 1500;
+        cluster.run(35_000);
+        cluster.hotRate = 7000;
+        cluster.run(2000);
+        cluster.stolenCores[0] = 4.5;
+        cluster.run(1500);
+
+        assertThat(cluster.hotPartitions())
+                .singleElement()
+                .matches(hot -> cluster.stolenFrom(hot.owner().node()) == 0);
+    }
+
+    @Test
     void aFullOwnersPartitionIsSpreadUntilNoQueueIsLeft() {
         cluster.hotRate = 400_000;
         cluster.run(1000);

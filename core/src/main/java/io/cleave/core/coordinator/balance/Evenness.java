@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator.balance;
 
+import java.util.function.Predicate;
 import io.cleave.core.coordinator.state.PartitionLoads;
 import io.cleave.core.coordinator.state.SteadyLoads.OfNode;
 import io.cleave.core.coordinator.state.TableIndex;
@@ -21,14 +22,24 @@ final class Evenness {
     /** A partition of more than this share of the gap between two nodes would only carry the heat elsewhere. */
     private static final double MAX_SHARE_OF_GAP = 0.75;
 
+    /** Making up for such a partition would take about so many moves, and as many again once it has left. */
+    private static final int HOT_TIMES_THE_USUAL = 8;
+
     private final TableIndex index;
+    private final int count;
     private final PartitionLoads loads;
+    private final Predicate<Member> bearsHeat;
     private final double mean;
     private final double latestMean;
 
-    /** @param nodes those that are to share the load */
-    Evenness(List<Member> nodes, TableIndex index, PartitionLoads loads) {
+    /**
+     * @param nodes those that are to share the load
+     * @param bearsHeat whether a node may keep its other partitions beside hot ones
+     */
+    Evenness(List<Member> nodes, TableIndex index, PartitionLoads loads, Predicate<Member> bearsHeat) {
+        this.bearsHeat = bearsHeat;
         this.index = index;
+        count = nodes.size();
         this.loads = loads;
         List<OfNode> all = nodes.stream().map(this::of).toList();
         mean = all.stream().mapToDouble(OfNode::steady).average().orElse(0);
@@ -78,7 +89,16 @@ final class Evenness {
     private boolean exceeds(Member node, double tolerance, double leastExcess) {
         OfNode load = of(node);
         return exceeds(load.steady(), load.largest(), tolerance, leastExcess)
-                && load.latest() > (1 + tolerance / 2) * latestMean;
+                && load.latest() > (1 + tolerance / 2) * latestMean
+                && (!bearsHeat.test(node) || load.steady() - heatOf(node) > (1 + tolerance) * mean);
+    }
+
+    private double heatOf(Member node) {
+        double usual = mean * count / index.table().partitions().size();
+        return index.ownedBy(node.incarnation()).stream()
+                .mapToDouble(this::loadOf)
+                .filter(load -> load > HOT_TIMES_THE_USUAL * usual)
+                .sum();
     }
 
     /** No move can take a node below the load of its heaviest partition. */

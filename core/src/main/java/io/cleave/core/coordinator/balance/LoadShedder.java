@@ -48,6 +48,9 @@ final class LoadShedder {
     /** If the busiest partition has less than this share of a full node's load, several must go. */
     private static final double ONE_OF_MANY = 0.25;
 
+    /** Each piece is one more that can meet a slow machine, so unless they will grow, none has less than so many times the least load. */
+    private static final int LEAST_PIECE = 3;
+
     /** Trouble this soon after a move may have come with the partition. The time doubles with each further move in a row. */
     private static final long CHASE_MS = 5000;
 
@@ -130,7 +133,7 @@ final class LoadShedder {
         for (Trouble each : found) {
             Partition busiest = busiestOf(each.owner(), index);
             Trouble trouble =
-                    troubles.hasSoared(busiest) && (each.isBehind() || each.isClimbing()) ? each.spreadWidely() : each;
+                    troubles.hasSoared(busiest) && (each.isFull() || each.isClimbing()) ? each.spreadWidely() : each;
             if (trouble.ways() > 1 || trouble.isBehind() || isWorthAMove(busiest, LEAST_SHARE, index)) {
                 look = look == null ? new Look(index, isResting) : look;
                 reliefs.add(look.relieve(trouble, busiest));
@@ -288,7 +291,10 @@ final class LoadShedder {
                 return Relief.none("%s, but no cut can divide topic %s"
                         .formatted(facts, load.busiest().name()));
             }
-            for (int ways = Math.max(2, trouble.ways()); ways > 1; ways--) {
+            int mostWays = trouble.isClimbing()
+                    ? trouble.ways()
+                    : Math.min(trouble.ways(), (int) (loadOf(partition) / leastLoad / LEAST_PIECE));
+            for (int ways = Math.max(2, mostWays); ways > 1; ways--) {
                 double share = loadOf(partition) / ways;
                 List<Member> able = takersOf(trouble, share, loads.heapBytesOf(partition) / ways);
                 // The copies and followers of a soaring log are busy with that, until it is split.

@@ -52,6 +52,7 @@ public final class Rebalancer {
     private static final int HOT_TIMES_THE_MEAN = 2;
 
     private static final int TOPICS_PER_SECOND = 20_000;
+    private static final int MANY_NODES = 24;
     private static final int MAX_DRAINS_AT_ONCE = 16;
     private static final int MAX_AT_ONCE = 32;
     private static final Split.Terms TERMS =
@@ -136,7 +137,7 @@ public final class Rebalancer {
             }
         }
         if (overloaded.isTimeToLook()) {
-            Evenness evenness = new Evenness(sharing, index, loads);
+            Evenness evenness = evenness(index);
             overloaded.look(
                     sharing,
                     evenness,
@@ -250,14 +251,27 @@ public final class Rebalancer {
                 .next(
                         table,
                         sharing.size(),
-                        partition -> planner(new Evenness(sharing, index, loads), index)
+                        partition -> planner(evenness(index), index)
                                 .harmless(partition, share, to -> mayTake(to.incarnation(), table)))
                 .stream()
                 .toList();
     }
 
+    /** In a large cluster moves cost more, and relief takes over if a node with a hot partition does fill. */
+    private Evenness evenness(TableIndex index) {
+        boolean leavesHeat = sharing.size() >= MANY_NODES
+                && settings.relievesIn(index.table())
+                && !index.table().policy().hasLimits();
+        return new Evenness(
+                sharing,
+                index,
+                loads,
+                node -> leavesHeat
+                        && failureDetector.slowNodes.strainOf(node.incarnation()).busyPercent() < Troubles.BUSY_PERCENT);
+    }
+
     private List<Move> evenOut(long room, TableIndex index) {
-        Evenness evenness = new Evenness(sharing, index, loads);
+        Evenness evenness = evenness(index);
         MovePlanner planner = planner(evenness, index);
         List<Move> moves = new ArrayList<>();
         for (Member to :

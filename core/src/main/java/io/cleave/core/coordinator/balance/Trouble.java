@@ -9,6 +9,7 @@ import io.cleave.core.table.Member;
  * @param ways into how many parts its load should be divided; 1 if it is the machine's fault, and any quick node could take it all
  * @param isBehind whether its appends queue
  * @param isSlow whether its machine causes waits
+ * @param isFull whether they queue for its load, and not just for its machine
  * @param isClimbing whether its load is about to fill it
  * @param forMs how long it has had trouble of any kind
  */
@@ -19,7 +20,7 @@ record Trouble(
         int ways,
         boolean isBehind,
         boolean isSlow,
-        boolean isClimbing,
+        boolean isFull, boolean isClimbing,
         long forMs) {
     /** Whether it keeps up with its load, and has CPU to spare. */
     boolean isOnlySlow() {
@@ -27,6 +28,6 @@ record Trouble(
     }
 
     Trouble spreadWidely() {
-        return new Trouble(owner, load, words, Troubles.MOST_WAYS, isBehind, isSlow, isClimbing, forMs);
+        return new Trouble(owner, load, words, Troubles.MOST_WAYS, isBehind, isSlow, isFull, isClimbing, forMs);
     }
 }

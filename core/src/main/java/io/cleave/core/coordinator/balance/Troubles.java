@@ -50,7 +50,7 @@ final class Troubles {
     private static final long BEHIND_BEYOND_TWO_WRITES_MICROS = 15_000;
 
     /** From here on, waits for the CPU may be the node's own doing. */
-    private static final int BUSY_PERCENT = 70;
+    static final int BUSY_PERCENT = 70;
 
     private static final int NEARLY_FULL_PERCENT = 85;
 
@@ -72,6 +72,7 @@ final class Troubles {
     /** A load that a starved node can't carry would fall behind at its next owner's next spell too, so it is divided into parts that won't. */
     private static final int TOO_MUCH_IF_STARVED_PERCENT = 45;
 
+    private static final int TOO_MUCH_IF_BEHIND_PERCENT = 35;
     private static final double SAFE_IF_STARVED_PERCENT = 20;
 
     /** Nobody knows how much is asked of an owner that is behind. */
@@ -88,6 +89,8 @@ final class Troubles {
 
         /** What each millisecond adds to its load, as a share of that. */
         double growth;
+
+        double shareOfBusiest;
 
         long troubledSince = NEVER;
         long troubledAt;
@@ -158,6 +161,7 @@ final class Troubles {
             }
         }
         watch.climbs = next;
+        watch.shareOfBusiest = owned.stream().mapToDouble(loads::totalOf).max().orElse(0) / Math.max(1, load.latest());
         watch.growth = slope / Math.max(1, load.latest());
     }
 
@@ -265,24 +269,28 @@ final class Troubles {
                                 ? cause.words()
                                 : "%d%% of its CPU is in use".formatted(busy);
         int ways = waysFor(load, watch, busy, willFill, cause);
-        return new Trouble(owner, carried, words, ways, isBehind, cause != null, willFill, forMs);
+        boolean isFull = isBehind && (cause == null || busy >= BUSY_PERCENT);
+        return new Trouble(owner, carried, words, ways, isBehind, cause != null, isFull, willFill, forMs);
     }
 
     private static int waysFor(
             SteadyLoads.OfNode load, Watch watch, int busy, boolean willFill, @Nullable Cause cause) {
         double rise = load.latest() / Math.max(1, load.steady());
+        double ofBusiest = busy * watch.shareOfBusiest;
         boolean isTelling = busy >= TELLING_PERCENT;
         int needed = (int) Math.ceil(busy * (1 + watch.growth * PLANNED_FOR_MS) / AIM_PERCENT);
         int ways = willFill || busy >= BUSY_PERCENT ? Math.max(watch.isBehind ? WAYS_IF_BEHIND : 2, needed) : 1;
         // A rise that has ended and left room is no reason to divide what only needs a quicker machine.
-        boolean mayOutgrow = ways > 1 || watch.isBehind || watch.growth > 0;
+        boolean mayOutgrow = ways > 1 || (cause == null && watch.isBehind) || watch.growth > 0;
         if (isTelling && rise > SOARED && mayOutgrow) {
             ways = Math.max(ways, rise > SOARED * SOARED || watch.isBehind ? MOST_WAYS : WAYS_IF_BEHIND);
         } else if (watch.isBehind && cause == null && rise > RISEN) {
             // A starved node catches up in bursts, which are no rise.
             ways = Math.max(ways, WAYS_IF_BEHIND);
-        } else if ((watch.isBehind && isTelling) || (cause == Cause.CPU && busy >= TOO_MUCH_IF_STARVED_PERCENT)) {
-            ways = Math.max(ways, (int) Math.ceil(Math.min(busy, BUSY_PERCENT) / SAFE_IF_STARVED_PERCENT));
+        } else if (watch.isBehind
+                ? ofBusiest >= (cause == null ? TELLING_PERCENT : TOO_MUCH_IF_BEHIND_PERCENT)
+                : cause == Cause.CPU && ofBusiest >= TOO_MUCH_IF_STARVED_PERCENT) {
+            ways = Math.max(ways, (int) Math.ceil(Math.min(ofBusiest, BUSY_PERCENT) / SAFE_IF_STARVED_PERCENT));
         }
         return Math.min(MOST_WAYS, ways);
     }

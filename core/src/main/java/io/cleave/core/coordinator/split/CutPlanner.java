@@ -82,7 +82,12 @@ final class CutPlanner {
         for (Load.Part part : Load.Part.values()) {
             double cost = whole.load().cost(part);
             double scarcity = cost * cost;
-            ofSlice += scarcity * slice.load().cost(part);
+            double own = slice.load().cost(part);
+            if (part == Load.Part.APPENDS && cost > 0) {
+                // A busy topic's records come in few batches. They cost little, but are what an operator sees.
+                own = (own + cost * slice.load().appends() / Math.max(IDLE, whole.load().appends())) / 2;
+            }
+            ofSlice += scarcity * own;
             ofWhole += scarcity * cost;
         }
         return ofSlice / ofWhole + 0.01 * slice.topics() / Math.max(1, whole.topics());

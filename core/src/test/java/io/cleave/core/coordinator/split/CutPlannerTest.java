@@ -34,6 +34,20 @@ class CutPlannerTest {
     }
 
     @Test
+    void recordsThatComeInFewBatchesCountForMoreThanTheyCost() {
+        List<Slice> slices = IntStream.range(0, 60)
+                .mapToObj(i -> new Slice(
+                        new HashRange(i, i), 10, i == 0 ? new Load(2300, 300, 0, 0, 0, 0) : Load.ofAppends(65)))
+                .toList();
+        CutPlanner planner = new CutPlanner(RANGE, slices);
+
+        assertThat(planner.pieces(new Cut.ByLoad(2))).allSatisfy(piece -> {
+            assertThat(piece.load().appends()).isLessThan(0.6 * planner.whole().load().appends());
+            assertThat(piece.load().total()).isLessThan(0.6 * planner.whole().load().total());
+        });
+    }
+
+    @Test
     void anIdlePartitionIsCutByTopics() {
         assertThat(planner(0.1, 0, 0, 0, 0, 0).pieces(new Cut.ByLoad(3)))
                 .map(Slice::topics)
