@@ -23,8 +23,7 @@ final class CiWorkloads {
         }
         Path report = folder.resolve(name + ".json");
 
-        Invocation run =
-                Invocation.of("lab", "run", file.toString(), "--report", report.toString());
+        Invocation run = Invocation.of("lab", "run", file.toString(), "--report", report.toString());
 
         assertThat(run.succeeded().output()).doesNotContain("ended by itself");
         assertThat(report).content().containsPattern("\"ok\" ?: ?true");

@@ -1,12 +1,12 @@
 package io.cleave.core.coordinator.balance;
 
-import java.util.function.Predicate;
 import io.cleave.core.coordinator.state.PartitionLoads;
 import io.cleave.core.coordinator.state.SteadyLoads.OfNode;
 import io.cleave.core.coordinator.state.TableIndex;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Partition;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * How the nodes' loads compare at one moment, and which moves would make them more even. A node is overloaded only by its

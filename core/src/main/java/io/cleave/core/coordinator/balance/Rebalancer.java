@@ -267,7 +267,11 @@ public final class Rebalancer {
                 index,
                 loads,
                 node -> leavesHeat
-                        && failureDetector.slowNodes.strainOf(node.incarnation()).busyPercent() < Troubles.BUSY_PERCENT);
+                        && failureDetector
+                                        .slowNodes
+                                        .strainOf(node.incarnation())
+                                        .busyPercent()
+                                < Troubles.BUSY_PERCENT);
     }
 
     private List<Move> evenOut(long room, TableIndex index) {

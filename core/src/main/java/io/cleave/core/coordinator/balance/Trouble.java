@@ -20,7 +20,8 @@ record Trouble(
         int ways,
         boolean isBehind,
         boolean isSlow,
-        boolean isFull, boolean isClimbing,
+        boolean isFull,
+        boolean isClimbing,
         long forMs) {
     /** Whether it keeps up with its load, and has CPU to spare. */
     boolean isOnlySlow() {

@@ -85,7 +85,11 @@ final class CutPlanner {
             double own = slice.load().cost(part);
             if (part == Load.Part.APPENDS && cost > 0) {
                 // A busy topic's records come in few batches. They cost little, but are what an operator sees.
-                own = (own + cost * slice.load().appends() / Math.max(IDLE, whole.load().appends())) / 2;
+                own = (own
+                                + cost
+                                        * slice.load().appends()
+                                        / Math.max(IDLE, whole.load().appends()))
+                        / 2;
             }
             ofSlice += scarcity * own;
             ofWhole += scarcity * cost;

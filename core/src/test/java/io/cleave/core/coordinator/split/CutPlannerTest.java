@@ -42,8 +42,10 @@ class CutPlannerTest {
         CutPlanner planner = new CutPlanner(RANGE, slices);
 
         assertThat(planner.pieces(new Cut.ByLoad(2))).allSatisfy(piece -> {
-            assertThat(piece.load().appends()).isLessThan(0.6 * planner.whole().load().appends());
-            assertThat(piece.load().total()).isLessThan(0.6 * planner.whole().load().total());
+            assertThat(piece.load().appends())
+                    .isLessThan(0.6 * planner.whole().load().appends());
+            assertThat(piece.load().total())
+                    .isLessThan(0.6 * planner.whole().load().total());
         });
     }
 
