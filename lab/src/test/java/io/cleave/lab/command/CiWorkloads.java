@@ -23,7 +23,8 @@ final class CiWorkloads {
         }
         Path report = folder.resolve(name + ".json");
 
-        Invocation run = Invocation.of("lab", "run", file.toString(), "--report", report.toString());
+        Invocation run =
+                Invocation.of("lab", "run", file.toString(), "--setting=relief.above=0", "--report", report.toString());
 
         assertThat(run.succeeded().output()).doesNotContain("ended by itself");
         assertThat(report).content().containsPattern("\"ok\" ?: ?true");
