@@ -109,7 +109,7 @@ The script can't see whether a connection did change threads, and it had no TLS,
 
 The four audits of the build passed on that commit with relief on. Relief hasn't been tried independently under overload, a slow link or a lack of memory.
 
-## Upgrades and earlier findings, on 3585f3f
+## Upgrades and earlier findings
 
 The machine was shared, at loads of 70 to 300.
 
@@ -117,12 +117,21 @@ The machine was shared, at loads of 70 to 300.
 | --- | --- | ---: | --- |
 | dd0c27e | 3585f3f | 1 | It passed, through 298 completed changes of the ring. All 1,393,160 acknowledged records were read back. |
 | f905b61 | 3585f3f | 2 | It passed, through 195. All 716,709 were read back. |
+| 3585f3f | f755e037c | 2 | It passed, through 280. All 1,081,326 were read back. |
+| dd0c27e | f755e037c | 1 | **Unfinished.** It went there, back and there again and raised the level, and the lab's checker had passed 15 workloads. It was then stopped to free the machine, before the full restart and the audit's verdict. |
 
-Each of the ten scripts that were written against dd0c27e was played once.
+Each of the ten scripts that were written against dd0c27e was played once, on 3585f3f.
 
 | scripts | result |
 | --- | --- |
 | `kafkajs-without-a-home`, `failed-handshake-ends-store`, `java-producer-strands-sends` | Clean. The first couldn't be played at first, because that checkout lacked kafkajs. |
 | `short-lived-producers`, `deleted-topics-fill-group`, `short-list-scans-everything`, `quiet-topic-reads-whole-log` | Clean. |
 | `slow-readers-hold-memory`, `gateways-pass-connections-on` | They show, and are known issues. |
-| `partitions-share-a-node` | It shows: of six partitions on three nodes, the busiest led 79%. That wasn't among the known issues. |
+| `partitions-share-a-node` | It shows: of six partitions on three nodes, the busiest led 79%. That wasn't among the known issues, and has been worked on since. |
+
+Of the scripts against earlier commits, only these were played, once each and on 3585f3f. The machine had no room for more. Apply [the corrections](patches/replaced-scripts.patch) before playing the rest.
+
+| scripts | result |
+| --- | --- |
+| 3aceeb6's group `data` | Fifteen of 18 are clean. `upgrade-empties-topics`, `old-records-missed-by-time` and `old-client-fails-on-compaction` couldn't be played, since the checkout had no history from which to build 5ad369d. |
+| b7274e2's group `late` | `kb1-kb10-cut-node-acts-late`, `setting-applied-twice`, `pause-finishes-old-change`, `deposed-holder-confirms` and the three of `late-admin-request` are clean. `late-delete-records` and `late-offset-delete` couldn't be played, since they lacked their corrections. The other eight weren't finished or begun. |
