@@ -12,3 +12,6 @@ Independent testing found three things that no StatefulSet could do: give each p
 | readiness | `/readyz` waits for the whole status | Not built. One fault would make every pod unready, and a problem such as too small a heap would block the restart that mends it. |
 | | a probe that runs `cleave status` | Not built, for the same reasons, and it starts a JVM every few seconds. |
 | | `/rollz`, which asks the lease holder about redundancy alone, until its first yes | Built. The process shows its own voucher, so it needs no token. |
+
+`OrchestratorIT` founds three secure processes, splits, and then kills and wipes each in turn under a writer, going only by `/rollz`. It takes under a minute on a machine with room.
+Neither founding by a call nor `/rollz` is simulated, since the store's members and the admin API are outside the simulators. The count of copies that `/rollz` goes by is in the log's simulation.
