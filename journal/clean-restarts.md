@@ -35,3 +35,5 @@ from a snapshot of before that consent while the third is away, those two now go
 
 `StartupPollTest` tries every fate of three and of five members against a bequest, with any number of bad disks. `CleanRestartTest` has real members: each of a bare majority in turn, an old and an empty disk, a second process, and a restarted survivor.
 `SecondRestartIT` kills one of three machines with all roles, and restarts the other two in turn under checked load.
+
+The case that independent testing had found, with three servers in three zones, now takes writes after the clean restart.
