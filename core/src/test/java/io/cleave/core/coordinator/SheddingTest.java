@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.table.Child;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
@@ -11,8 +12,6 @@ import io.cleave.core.table.Policy;
 import io.cleave.core.table.Split;
 import io.cleave.core.topic.TopicMemory;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +23,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A real coordinator sheds load among the scripted nodes of a {@link NoisyCluster}. */
 class SheddingTest {
-    private static final int RECORDED_MACHINES = 50;
     private static final double BEARABLE_IF_STARVED = 25_000;
     private static final Split.Terms PACED = new Split.Terms(10, false, -1, "ada", "");
 
@@ -214,6 +212,36 @@ class SheddingTest {
     }
 
     @Test
+    void thePiecesOfAnOperatorsSplitAreLeftAsTheyAreForACooldown() {
+        cluster.hotRate = 150_000;
+        cluster.run(10_000);
+        Split split = cluster.stage.split(cluster.hotPartitions().get(1).id());
+        cluster.run(1000);
+        List<HashRange> pieces = split.children().stream().map(Child::range).toList();
+
+        cluster.hotRate = 100;
+        cluster.run(200_000);
+        assertThat(cluster.hotPartitions()).extracting(Partition::range).containsAll(pieces);
+        cluster.run(200_000);
+        assertThat(cluster.hotPartitions()).hasSize(2);
+    }
+
+    @Test
+    void aLoadThatHasRisenAndLeftRoomMovesWholeOffASlowMachine() {
+        cluster = new NoisyCluster(24, 12);
+        cluster.hotRate = 2000;
+        cluster.run(35_000);
+        cluster.hotRate = BEARABLE_IF_STARVED;
+        cluster.run(2000);
+        cluster.stolenCores[0] = 2.8;
+        cluster.run(1000);
+
+        assertThat(cluster.hotPartitions())
+                .singleElement()
+                .matches(hot -> cluster.stolenFrom(hot.owner().node()) == 0);
+    }
+
+    @Test
     void anOperatorsSplitFollowsAPartitionThatHasJustBeenMoved() {
         cluster.hotRate = BEARABLE_IF_STARVED;
         long known = cluster.hotPartitions().get(0).id();
@@ -250,6 +278,51 @@ class SheddingTest {
         cluster.stolenCores[0] = 0;
         cluster.run(180_000);
         assertThat(cluster.stage.ownedBy(0)).isNotEmpty();
+    }
+
+    @Test
+    void aSlowNodeWithManyPartitionsLosesSeveralInEachRingVersion() {
+        cluster = new NoisyCluster(120, 120, 120 * 40, usual -> usual);
+        cluster.hotRate = 20;
+        cluster.run(5000);
+        long ringBefore = cluster.stage.table.ringVersion();
+        cluster.stolenCores[0] = 4;
+        cluster.run(36_000);
+
+        assertThat(cluster.stage.ownedBy(0)).isEmpty();
+        assertThat(cluster.stage.table.ringVersion() - ringBefore).isLessThanOrEqualTo(25);
+    }
+
+    @Test
+    void inALargeClusterANodeWithRoomKeepsItsOtherPartitionsBesideAHotOne() {
+        cluster = new NoisyCluster(32, 32, 32 * 40, usual -> usual);
+        cluster.rateOfEachNode = 5000;
+        cluster.hotRate = 7000;
+        cluster.run(5000);
+        cluster.stage.nodes.get(9).silent = true;
+        cluster.run(3000);
+        cluster.stage.nodes.get(9).silent = false;
+        cluster.run(70_000);
+
+        assertThat(cluster.stage.ownedBy(9)).hasSizeGreaterThan(30);
+        assertThat(cluster.stage.ownedBy(0)).hasSizeGreaterThanOrEqualTo(39);
+    }
+
+    @Test
+    void aPieceThatHasJustGrownOnlyMovesWhenItsSlowOwnerFallsBehind() {
+        cluster = new NoisyCluster(24, 12);
+        cluster.rateOfEachNode = 5000;
+        cluster.capacity = 22_000;
+        cluster.hotRate = 1500;
+        cluster.run(35_000);
+        cluster.hotRate = 7000;
+        cluster.run(2000);
+        cluster.stolenCores[0] = 4.5;
+        cluster.run(1500);
+
+        assertThat(cluster.hotPartitions())
+                .singleElement()
+                .matches(hot -> cluster.stolenFrom(hot.owner().node()) == 0);
     }
 
     @Test
@@ -352,13 +425,10 @@ class SheddingTest {
     @CsvSource({"400, 2, 170", "1000, 1, 185"})
     void theRecordedSlowMachinesCauseFewMovesAndNoEviction(int nodes, int recording, int mostRingVersions)
             throws IOException {
-        List<String> seconds = Files.readAllLines(Path.of("../workloads/stolen-cores-" + recording + ".csv"));
-        cluster = new NoisyCluster(nodes, RECORDED_MACHINES);
+        cluster = new NoisyCluster(nodes, NoisyCluster.RECORDED_MACHINES);
         long ringBefore = cluster.stage.table.ringVersion();
-        for (String second : seconds.subList(1, seconds.size())) {
-            String[] cores = second.split(",", -1);
-            Arrays.setAll(
-                    cluster.stolenCores, machine -> Double.parseDouble(cores[1 + (machine + 7) % RECORDED_MACHINES]));
+        for (String second : NoisyCluster.recording(recording)) {
+            cluster.steal(second, 7);
             cluster.run(1000);
         }
 
