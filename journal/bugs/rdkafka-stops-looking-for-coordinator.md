@@ -17,4 +17,8 @@ There is no timer. Cleave gave that answer while the group's owner was evicted a
 | Close the connection. | A consumer gives up on its metadata after three of those. |
 | Hold every question. | A consumer's would fill the connection's places, and stop its fetches. |
 
+**With the real client,** release 2.14. One of five nodes was killed while the lease holder couldn't reach any bookie, so its partitions had no heir for about 11 s. Meanwhile 40 new producers each sent a group's offsets, and 5 of them found that group without an owner.
+On 3585f3f those five still hung 30 s after the cluster served again, and the last thing that the one whose log was read had received was its third refusal. With the fix all 40 had committed within 2 s of that. Each was run once.
+Killing two nodes at once didn't show it, since their logs were closed before the producers began.
+
 **Test.** `OwnerlessGroupsTest`.
