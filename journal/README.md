@@ -647,3 +647,4 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [After a move and a failover, a held request could undo a later one](bugs/heir-forgets-earlier-changes.md) | fixed |
 | [A group that kept moving never lost a dead member](bugs/moving-group-keeps-dead-member.md) | fixed |
 | [In a quiet cluster with backups, the objects of deleted records were never deleted](bugs/objects-await-a-commit.md) | fixed |
+| [The removal of a log delayed a node's reports of other damage by a second](bugs/removed-log-delays-damage-report.md) | fixed |

@@ -136,7 +136,7 @@ The time goes to reading scattered batches: 1.6 cores in the bookies, 1.4 on lin
 
 ## Checks
 
-`PackSimulationTest` passed 1,000 new seeds at commit 3585f3f. `ReclaimSimulationTest` has packing begin and stop under faults, for ordinary topics.
+`PackSimulationTest` passed 1,000 new seeds at commit 3585f3f. With all that this page describes it passed 999 of another 1,000, and the last once [a late report of damage](bugs/removed-log-delays-damage-report.md) was mended. `ReclaimSimulationTest` has packing begin and stop under faults, for ordinary topics.
 [Independent testing](independent-checks.md) ran it on real processes with full and lost disks, restores, forks and a bucket that lies, and found no loss, and [one leak](bugs/objects-await-a-commit.md). That was before the gentle pace and the bound on stays.
 
 ## What is left

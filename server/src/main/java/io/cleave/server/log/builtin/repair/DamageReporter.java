@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import org.apache.zookeeper.KeeperException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -93,11 +94,24 @@ public final class DamageReporter {
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
             ChainStore.Stored before = scheduler.await(chains.fetch(logId));
             Chain after = before.chain().repair(ledgerId, now -> now.doubting(self, from));
-            if (after.ledger(ledgerId).isEmpty() || scheduler.await(chains.replace(logId, before, after))) {
+            if (after.ledger(ledgerId).isEmpty() || replace(logId, before, after)) {
                 return;
             }
         }
         throw new TimeoutException("the chain keeps changing");
+    }
+
+    /** A log that has been removed meanwhile mustn't end the round, or the other ledgers would pass for whole until the next. */
+    private boolean replace(long logId, ChainStore.Stored before, Chain after)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        try {
+            return scheduler.await(chains.replace(logId, before, after));
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof KeeperException.NoNodeException) {
+                return true;
+            }
+            throw e;
+        }
     }
 
     /** A bookie that is still reading a damaged file vouches for none of the ledgers in it. */
