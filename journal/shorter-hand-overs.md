@@ -52,6 +52,18 @@ The walk is the likely cause of the 0.4 s: 25 round trips of 16 ms. A replay als
 | Closing while the eviction is being committed. | A coordinator that has lost its lease could then fence a healthy log. |
 | Naming the heirs in the eviction's commit. | An heir would be evicted as stuck for a log that nobody can close, and a log without heirs would have no closer. |
 
+## The second of a hot split
+
+Its pause was 8 ms against 2 at dd0c27e, and its worst second 17 ms against 9. But a pause of 8 ms touches 180 appends, and a second's p99 is set by 500. The destination rewrote its 25,000 topics in the first 32 ms,
+just while it was serving the backlog with code that wasn't compiled yet. dd0c27e did that writing before the cutover. So a rewrite now begins gently, and its bytes grow with the square of the time.
+
+The pause is longer by the read that follows the seal. Two ways to save that were worked out, and not built.
+
+| design | why not |
+| --- | --- |
+| A follower pulls only the last changes, and lays them over its replay. | A change may be logged two entries after its stamp, so the replay's own stamp is no safe start. One that the source has vouched for is up to 100 ms old, which gives back half of the gain. |
+| The seal's answer brings the log's last entries. | That is some 300 KB over the source's link, which may be the full one, to save one round trip. |
+
 ## Code that isn't loaded yet
 
 On one machine the round trips are nothing, and yet a coordinator's first close took 55 to 96 ms where its second took 21. A log of loaded classes showed over 100 of them in that close, nearly all lambdas, and about 500 more in a new term's first moments.
