@@ -133,14 +133,15 @@ final class LedgerRecovery {
         }
     }
 
-    /** A read that had to queue behind others may have timed out for that reason alone. */
+    /** A read that had to queue behind others may have timed out for that reason alone, so it is repeated once they have ended. */
     private CompletableFuture<Map<Integer, BookieAnswer>> askAgainIfUndecided(
             long entry, Map<Integer, BookieAnswer> answers) {
         if (verdict(answers) != RecoveryVerdict.UNDECIDED) {
             return CompletableFuture.completedFuture(answers);
         }
         mayReadAhead = false;
-        return askFor(entry);
+        return CompletableFuture.allOf(readAhead.values().toArray(CompletableFuture<?>[]::new))
+                .thenCompose(othersHaveEnded -> askFor(entry));
     }
 
     private void note(BookieAnswer answer) {
