@@ -24,12 +24,6 @@ final class Rewriter {
     /** An overloaded thread's turns are long, so it makes up for this much rest at once. It never rests for longer either. */
     private static final long LONGEST_REST_NANOS = Duration.ofMillis(10).toNanos();
 
-    /**
-     * A new owner has a backlog, and code that has yet to be compiled. So the pace grows from nothing, and so many bytes times the
-     * square of the seconds have been written: 25,000 topics after a third of a second, and a million after two.
-     */
-    private static final double BYTES_IN_THE_FIRST_SECOND = 24 << 20;
-
     private final OwnerState state;
     private final Checkpointer checkpointer;
     private final Clock clock;
@@ -39,8 +33,6 @@ final class Rewriter {
     private long steps;
     private int stepsInFlight;
     private long restUntilNanos;
-    private long beganAtNanos;
-    private long writtenBytes;
 
     Rewriter(OwnerState state, Checkpointer checkpointer, Clock clock, long stepBytes) {
         this.state = state;
@@ -57,17 +49,12 @@ final class Rewriter {
         }
         boolean isHurried = isAwaited();
         restUntilNanos = isAtWork ? Math.max(restUntilNanos, clock.nanos() - LONGEST_REST_NANOS) : clock.nanos();
-        if (!isAtWork) {
-            isAtWork = true;
-            beganAtNanos = clock.nanos();
-            writtenBytes = 0;
-        }
+        isAtWork = true;
         while (stepsInFlight < (isHurried ? HURRIED_STEPS_IN_FLIGHT : STEPS_IN_FLIGHT)
                 && state.continuations.oldest().isPresent()) {
             long began = clock.nanos();
-            long dueAt = isHurried ? restUntilNanos : Math.max(restUntilNanos, pacedUntilNanos());
-            if (began < dueAt) {
-                return dueAt;
+            if (began < restUntilNanos) {
+                return restUntilNanos;
             }
             writeSome();
             long took = clock.nanos() - began;
@@ -75,10 +62,6 @@ final class Rewriter {
             restUntilNanos += took + Math.min(rests * took, LONGEST_REST_NANOS);
         }
         return Long.MAX_VALUE;
-    }
-
-    private long pacedUntilNanos() {
-        return beganAtNanos + (long) (1e9 * Math.sqrt(writtenBytes / BYTES_IN_THE_FIRST_SECOND));
     }
 
     private void writeSome() {
@@ -90,7 +73,6 @@ final class Rewriter {
         while (state.log.bytesAdded() < until && state.continuations.oldest().isPresent()) {
             checkpointer.rewrite(state.continuations.oldest().orElseThrow(), until - state.log.bytesAdded());
         }
-        writtenBytes += stepBytes;
         steps++;
         stepsInFlight++;
         state.log.afterDurable(() -> stepsInFlight--);
