@@ -44,7 +44,7 @@ R is a round trip, and a write to the store takes three. These are counted from 
 | the heir reads the chain and the last entries | 5 | 0 | It does so during the heirs' commit, and needs two. |
 | **in all, with 15 entries** | **37.5** | **17.5** | |
 
-The walk is the likely cause of the 0.4 s: 25 round trips of 16 ms. A replay also reads the writer's own bookie last, since that is the one that is busy or frozen.
+A replay also reads the writer's own bookie last, since that is the one that is busy or frozen.
 
 | tried or weighed | why not |
 | --- | --- |
@@ -55,7 +55,9 @@ The walk is the likely cause of the 0.4 s: 25 round trips of 16 ms. A replay als
 ## The second of a hot split
 
 Its pause was 8 ms against 2 at dd0c27e, and its worst second 17 ms against 9. But a pause of 8 ms touches 180 appends, and a second's p99 is set by 500. The destination rewrote its 25,000 topics in the first 32 ms,
-just while it was serving the backlog with code that wasn't compiled yet. dd0c27e did that writing before the cutover. So a rewrite now begins gently, and its bytes grow with the square of the time.
+just while it was serving the backlog with code that wasn't compiled yet. dd0c27e did that writing before the cutover. So we let a rewrite begin gently, with 24 MB times the square of the seconds.
+
+**That was a wrong guess.** In two alternated pairs the worst second was 18.0 and 19.1 ms with it, and 18.6 and 14.5 without. The split took 0.25 s longer, so it was taken out again. What sets that second isn't known.
 
 The pause is longer by the read that follows the seal. Two ways to save that were worked out, and not built.
 
@@ -68,3 +70,57 @@ The pause is longer by the read that follows the seal. Two ways to save that wer
 
 On one machine the round trips are nothing, and yet a coordinator's first close took 55 to 96 ms where its second took 21. A log of loaded classes showed over 100 of them in that close, nearly all lambdas, and about 500 more in a new term's first moments.
 [An earlier rehearsal](quick-failover.md#an-attempt-at-300-ms) had gained nothing, but it closed an empty ledger and wrote no chain. Each candidate now closes a make-believe log with entries (`CloseWarmup`), builds a term, and encodes and decodes its rehearsal's messages.
+
+## Measured
+
+These are single runs on an idle 32-core machine, of workloads that were cut short. Each kept every promise, and none evicted a healthy node. The middle column has pulling, steadier catching up and the fewer round trips.
+The last adds resting followers, early seals, the rehearsals and the gentle rewrite, and also all other work of the same days, so no change's own share is known.
+
+| ms | dd0c27e | middle | last | target |
+| --- | ---: | ---: | ---: | ---: |
+| `quick-failover`: the longest wait after the freeze | 524 | 485 | 387 | 300 |
+| the same after the double kill | 334 | 369 | 311 | 300 |
+| `large-nodes`: after the stall | | 451 | 557 | 700 |
+| the same after the kill | | 389 | 410 | 300 |
+| `hot-split`: the worst second | 9.3 | 16.8 | 18.0, 19.1 | 6 |
+| its pause | 2.1 | 8.1 | 6.2, 10.9 | |
+| `big-split`: the worst second | | 6,554 | 8,978 | 300 |
+| the split | | 2,587 | 11,200 | 3,000 |
+| `big-overload`: the worst second | | 18,612 | | 500 |
+
+**Only the stall meets its target.** The 725 ms that `quick-failover` had once shown didn't come again. In the middle column, `big-split` and `big-overload` ran at the same time, on half of the machine each.
+
+| the last column, in ms after the fault | evicted | heirs named | served | half of the clients have the ring | the oldest appends are all stored |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `quick-failover`: the freeze | 217 | 282 | 297 | 304 | 393 |
+| the double kill, whose new lease holder came at 112 | 162 | 238 | 253 | 246 | 314 |
+| `large-nodes`: the stall | 436 | 491 | 502 | 508 | 546 |
+| the kill | 286 | 330 | 340 | 340 | 397 |
+
+A first close still took 40 to 60 ms, and a second one 37, so the rehearsal's gain isn't shown.
+
+Among 400 nodes, a frozen machine's hot owner was evicted after 0.50 s and its heir named after 0.92, as before. The heir then served within 0.1 s instead of 0.55, and the longest wait was 1.5 s instead of 4.0.
+That build also has one owner to a machine, which had given 1.5 s by itself in a run with other settings.
+
+**So the walk was not the main cause of the 0.4 s, as we had thought.** That close took 247 ms, of which the lease holder seems to have stood still for 100, since it suspected ten healthy nodes at once. The heirs' commit then took about 180 ms,
+while some forty logs that had copies on the frozen machine were each writing a new ledger to the store. Two other closes in that run took 210 and 97 ms.
+
+## What stands in the way
+
+| target | what the runs show |
+| --- | --- |
+| 300 ms after a freeze | The timeout takes 200 to 250 ms, the close 50, and the backlog 45 to 90. We have no evidence that a shorter timeout would evict no more healthy nodes, so it stays. |
+| 300 ms after a large node's kill | Its eviction came after 258 and 286 ms. The kernel closes a process's sockets only after it has freed its memory, and until then it can't be told from a frozen one. |
+| 0.8 s among 400 nodes | The eviction takes 0.5 s, and the store is slowest just after it. Putting other logs' new ledgers off for a moment is the next thing to try. The heir was also a spare, whose code for appends had never run, and to which no client was connected. |
+| `big-split` | Three hand-overs were under way at once on four nodes of one core, two of them to the same node. The pulls of the operator's split went on for 5 s. The node with two served its second child 6.4 s after the cutover, with a pause of 4.3 s. So **writers can still wait while a destination catches up,** probably because it is overloaded itself. |
+| `big-overload` | Going by when the backlog ended, the four cores stored about 245,000 appends a second, and the burst brings 330,000. No hand-over can mend that. |
+
+Three changes might help a full cluster, and none was tried. A replay that falls behind after the cutover could have a pull beside it, which now waits for a replay that has stopped altogether.
+A pull could be given time in proportion to its size before the log is read beside it. And a source could answer all but the sealing pass without waiting for its log.
+
+Growth with ten times the topics wasn't timed. A failover from a follower took 15 to 36 ms from the heirs' commit to serving with 54,000 topics, and 9 to 20 ms with 500,000.
+
+## Checks
+
+`SimulationTest` passed 1,000 new seeds for each of its tests, twice, with faults aimed at every step of the hand-over. Twelve planted bugs of the hand-over and the close were run again, and each was found within 80 seeds.
+`LedgerRecoveryTest` counts four round trips for twenty entries. It also showed that a read which had timed out behind others was repeated behind still more, which is mended.
