@@ -72,7 +72,7 @@ class History:
             self.log("created", t=name, retention=retention)
 
     def set_up(self, topics: int) -> None:
-        """Where the cluster's retention is long enough, most topics go by it, and the cluster has to shorten its logs by itself."""
+        """Where the cluster's retention is long enough, most topics go by it."""
         self.set_age(self.age)
         need(until(lambda: self.cluster.cleave(f"family add m. --retention {FAMILY_RETENTION}s --yes"), 30), "no family")
         self.add(FOREVER, "whole")

@@ -278,6 +278,8 @@ def play(options: dict[str, str]) -> Findings:
     add_secrets(history)
     history.start()
     if history.age > 60:
+        if options["objects"] == "none":
+            history.set_age(history.age, f"--reclaim-after {history.age * 5 // 4}s")
         add_ballast(history)
     editing = threading.Event()
 
