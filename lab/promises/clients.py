@@ -148,7 +148,7 @@ def play(options: dict[str, str]) -> Findings:
     log, settings = Log("rig"), "repair.delay=10s\n" + options["set"].replace(",", "\n")
     cluster = Cluster(options["checkout"], log, int(options["nodes"]), settings, int(options["zones"]))
     for node in cluster.nodes:
-        node.jvm = f"{JVM} -Xmx{options['heap']} {options['jvm']}"
+        node.jvm = f"{JVM} -Xmx{options['heap']} -XX:SoftMaxHeapSize=64m {options['jvm']}"
     cluster.found(by_command="rollz" in options["faults"])
     need(until(lambda: cluster.cleave("family add s. --carrier 3 --feed 2"), 60), "no family")
     need(not options["age"] or cluster.cleave(f"retention set --reclaim-after {options['age']} --yes"), "no reclaim age")
