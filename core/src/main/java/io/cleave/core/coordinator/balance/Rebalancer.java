@@ -52,6 +52,7 @@ public final class Rebalancer {
     private static final int HOT_TIMES_THE_MEAN = 2;
 
     private static final int TOPICS_PER_SECOND = 20_000;
+    private static final int MANY_NODES = 24;
     private static final int MAX_DRAINS_AT_ONCE = 16;
     private static final int MAX_AT_ONCE = 32;
     private static final Split.Terms TERMS =
@@ -60,6 +61,7 @@ public final class Rebalancer {
     final OverloadedNodes overloaded;
     private final CoordinatorSettings settings;
     private final Drains drains;
+    private final TopicSpreader spreader;
     private final long fillAfterMs;
     private final TermClock time;
     private final FailureDetector failureDetector;
@@ -92,6 +94,7 @@ public final class Rebalancer {
         this.loads = loads;
         overloaded = new OverloadedNodes(time);
         drains = new Drains(time, failureDetector, loads);
+        spreader = new TopicSpreader(time);
     }
 
     public void tick(TableIndex index) {
@@ -134,7 +137,7 @@ public final class Rebalancer {
             }
         }
         if (overloaded.isTimeToLook()) {
-            Evenness evenness = new Evenness(sharing, index, loads);
+            Evenness evenness = evenness(index);
             overloaded.look(
                     sharing,
                     evenness,
@@ -193,11 +196,9 @@ public final class Rebalancer {
                 || !index.ownedBy(Incarnation.NONE).isEmpty()) {
             return;
         }
-        if (open < Math.min(MAX_DRAINS_AT_ONCE, 2 + table.members().size() / 20)) {
-            drains.next(index).ifPresent(move -> {
-                drains.started(move, index);
-                open(List.of(move), "to empty its node", draft, table);
-            });
+        int mostDrains = Math.min(MAX_DRAINS_AT_ONCE, 2 + table.members().size() / 20);
+        if (open < mostDrains) {
+            open(drains.next(index, open, mostDrains), "to empty its node", draft, table);
         }
         if (!draft.isEmpty()) {
             // A node that is being stopped won't wait long, so the next move doesn't wait for the next look.
@@ -212,6 +213,9 @@ public final class Rebalancer {
             filledAt = time.now();
             int atOnce = Math.min(MAX_AT_ONCE, 2 + table.members().size() / 4);
             open(evenOut(atOnce - open, index), "to even out the nodes", draft, table);
+        } else if (draft.isEmpty() && calm && rested && open == 0 && spreader.isDue() && settings.relievesIn(table)) {
+            filledAt = time.now();
+            open(spread(index), "to spread each topic's partitions over the nodes", draft, table);
         }
     }
 
@@ -226,20 +230,53 @@ public final class Rebalancer {
                 .toList();
     }
 
-    private List<Move> evenOut(long room, TableIndex index) {
-        Evenness evenness = new Evenness(sharing, index, loads);
+    private MovePlanner planner(Evenness evenness, TableIndex index) {
         Spares spares = new Spares(index, failureDetector, loads.totalRate());
         List<Member> fit = index.table().members().stream()
                 .filter(node -> failureDetector.isFit(node.incarnation()) && !failureDetector.isRetiring(node))
                 .filter(node -> !spares.contains(node.id()))
                 .toList();
-        MovePlanner planner = new MovePlanner(
+        return new MovePlanner(
                 fit,
                 evenness,
                 index,
                 new Placement(index, failureDetector, loads),
                 loads,
                 partition -> mayMove(partition, index.table()));
+    }
+
+    private List<Move> spread(TableIndex index) {
+        Table table = index.table();
+        return spreader
+                .next(
+                        table,
+                        sharing.size(),
+                        partition -> planner(evenness(index), index)
+                                .harmless(partition, share, to -> mayTake(to.incarnation(), table)))
+                .stream()
+                .toList();
+    }
+
+    /** In a large cluster moves cost more, and relief takes over if a node with a hot partition does fill. */
+    private Evenness evenness(TableIndex index) {
+        boolean leavesHeat = sharing.size() >= MANY_NODES
+                && settings.relievesIn(index.table())
+                && !index.table().policy().hasLimits();
+        return new Evenness(
+                sharing,
+                index,
+                loads,
+                node -> leavesHeat
+                        && failureDetector
+                                        .slowNodes
+                                        .strainOf(node.incarnation())
+                                        .busyPercent()
+                                < Troubles.BUSY_PERCENT);
+    }
+
+    private List<Move> evenOut(long room, TableIndex index) {
+        Evenness evenness = evenness(index);
+        MovePlanner planner = planner(evenness, index);
         List<Move> moves = new ArrayList<>();
         for (Member to :
                 planner.free().filter(node -> wantsFilling(node, index)).toList()) {

@@ -43,13 +43,14 @@ final class Troubles {
     /** While all nodes start, or all get far more to do, code is cold and clients catch up. That passes by itself. */
     private static final long UPHEAVAL_PROOF_MS = 3000;
 
+    private static final int LEAST_OWNERS_TO_COMPARE = 2;
     private static final long COLD_MS = 15_000;
 
     /** A healthy log's appends wait for about one write, or for a linger. */
     private static final long BEHIND_BEYOND_TWO_WRITES_MICROS = 15_000;
 
     /** From here on, waits for the CPU may be the node's own doing. */
-    private static final int BUSY_PERCENT = 70;
+    static final int BUSY_PERCENT = 70;
 
     private static final int NEARLY_FULL_PERCENT = 85;
 
@@ -71,6 +72,7 @@ final class Troubles {
     /** A load that a starved node can't carry would fall behind at its next owner's next spell too, so it is divided into parts that won't. */
     private static final int TOO_MUCH_IF_STARVED_PERCENT = 45;
 
+    private static final int TOO_MUCH_IF_BEHIND_PERCENT = 35;
     private static final double SAFE_IF_STARVED_PERCENT = 20;
 
     /** Nobody knows how much is asked of an owner that is behind. */
@@ -88,6 +90,8 @@ final class Troubles {
         /** What each millisecond adds to its load, as a share of that. */
         double growth;
 
+        double shareOfBusiest;
+
         long troubledSince = NEVER;
         long troubledAt;
         boolean isBehind;
@@ -104,6 +108,7 @@ final class Troubles {
     private double allLatest;
 
     private int nodes;
+    private int owners;
     private int coldNodes;
     private int risenNodes;
     private int busyNodes;
@@ -156,6 +161,7 @@ final class Troubles {
             }
         }
         watch.climbs = next;
+        watch.shareOfBusiest = owned.stream().mapToDouble(loads::totalOf).max().orElse(0) / Math.max(1, load.latest());
         watch.growth = slope / Math.max(1, load.latest());
     }
 
@@ -163,6 +169,7 @@ final class Troubles {
         allLatest = 0;
         risenNodes = 0;
         nodes = 0;
+        owners = 0;
         coldNodes = 0;
         busyNodes = 0;
         climbingNodes = 0;
@@ -172,6 +179,7 @@ final class Troubles {
                 allLatest += load.latest();
                 risenNodes += load.latest() > RISEN * load.steady() ? 1 : 0;
                 nodes++;
+                owners += index.ownedBy(member.incarnation()).isEmpty() ? 0 : 1;
                 coldNodes += failureDetector.writableForMs(member.incarnation()) < COLD_MS ? 1 : 0;
                 Watch watch = watches.get(member.incarnation());
                 boolean isBusy = (watch != null && watch.isBehind)
@@ -182,9 +190,9 @@ final class Troubles {
         }
     }
 
-    /** Where most nodes are busy, a move costs more than it gains, unless its source has far more than the others. */
+    /** Where most nodes are busy or soon will be, a move costs more than it gains, unless its source has far more than the others. */
     boolean isBeyondHelp(Trouble trouble) {
-        return 2 * busyNodes > nodes && !standsOut(trouble.load());
+        return 2 * Math.max(busyNodes, climbingNodes) > nodes && !standsOut(trouble.load());
     }
 
     /** Its node's sum needn't show that, if the heat has just left another of its partitions. */
@@ -201,16 +209,16 @@ final class Troubles {
 
     /** Whether few nodes' loads climb, while most nodes are warm and have CPU left. */
     private boolean climbsAlone() {
-        return climbingNodes <= Math.max(1, nodes / 4) && 2 * Math.max(coldNodes, busyNodes) <= nodes;
+        return climbingNodes <= Math.max(1, owners / 4) && 2 * Math.max(coldNodes, busyNodes) <= nodes;
     }
 
     private boolean isInUpheaval() {
-        return 2 * coldNodes > nodes || 4 * risenNodes > 3 * nodes;
+        return 2 * coldNodes > nodes || 4 * risenNodes > 3 * Math.max(owners, LEAST_OWNERS_TO_COMPARE);
     }
 
     /** It is fresher than the node's load. */
     boolean hasCpuToSpare(Member node) {
-        return slowNodes.strainOf(node.incarnation()).busyPercent() < AIM_PERCENT;
+        return slowNodes.strainOf(node.incarnation()).busyPercent() < NEARLY_FULL_PERCENT;
     }
 
     /** Whether it has shown any sign of trouble, however briefly. */
@@ -261,22 +269,28 @@ final class Troubles {
                                 ? cause.words()
                                 : "%d%% of its CPU is in use".formatted(busy);
         int ways = waysFor(load, watch, busy, willFill, cause);
-        return new Trouble(owner, carried, words, ways, isBehind, cause != null, willFill, forMs);
+        boolean isFull = isBehind && (cause == null || busy >= BUSY_PERCENT);
+        return new Trouble(owner, carried, words, ways, isBehind, cause != null, isFull, willFill, forMs);
     }
 
     private static int waysFor(
             SteadyLoads.OfNode load, Watch watch, int busy, boolean willFill, @Nullable Cause cause) {
         double rise = load.latest() / Math.max(1, load.steady());
+        double ofBusiest = busy * watch.shareOfBusiest;
         boolean isTelling = busy >= TELLING_PERCENT;
         int needed = (int) Math.ceil(busy * (1 + watch.growth * PLANNED_FOR_MS) / AIM_PERCENT);
         int ways = willFill || busy >= BUSY_PERCENT ? Math.max(watch.isBehind ? WAYS_IF_BEHIND : 2, needed) : 1;
-        if (isTelling && rise > SOARED) {
+        // A rise that has ended and left room is no reason to divide what only needs a quicker machine.
+        boolean mayOutgrow = ways > 1 || (cause == null && watch.isBehind) || watch.growth > 0;
+        if (isTelling && rise > SOARED && mayOutgrow) {
             ways = Math.max(ways, rise > SOARED * SOARED || watch.isBehind ? MOST_WAYS : WAYS_IF_BEHIND);
         } else if (watch.isBehind && cause == null && rise > RISEN) {
             // A starved node catches up in bursts, which are no rise.
             ways = Math.max(ways, WAYS_IF_BEHIND);
-        } else if ((watch.isBehind && isTelling) || (cause == Cause.CPU && busy >= TOO_MUCH_IF_STARVED_PERCENT)) {
-            ways = Math.max(ways, (int) Math.ceil(Math.min(busy, BUSY_PERCENT) / SAFE_IF_STARVED_PERCENT));
+        } else if (watch.isBehind
+                ? ofBusiest >= (cause == null ? TELLING_PERCENT : TOO_MUCH_IF_BEHIND_PERCENT)
+                : cause == Cause.CPU && ofBusiest >= TOO_MUCH_IF_STARVED_PERCENT) {
+            ways = Math.max(ways, (int) Math.ceil(Math.min(ofBusiest, BUSY_PERCENT) / SAFE_IF_STARVED_PERCENT));
         }
         return Math.min(MOST_WAYS, ways);
     }
