@@ -28,13 +28,47 @@ Each was made once, on a machine that eight others were using, at loads of 90 to
 | the same | ordinary topics, a bucket | full disks, two changes of the retention, a restore, 4 of 16 ledgers' objects given up | 91,841 | 64 | Held. |
 | the same | logs of 5 s, zones, no bucket | all disks full, rot, a killed heir, a restore, a fork | 84,327 | 82 | Held. |
 | the same | ordinary topics, no bucket | killed heirs, rot, full disks, a restore | 60,735 | 56 | Held. |
+| a4ceecb8a | ordinary topics, a bucket | the deck and seed of the run whose objects stayed | 61,050 | 47 | Held, and the objects went about two and a half minutes after their last round. |
 
-Reading the code showed that packs would have kept deleted bytes for a whole tier's life, which can be a year, where the manual promises twice the reclaim age. Their stay was limited before they became the default.
+Reading the code showed that packs would have kept deleted bytes for a whole tier's life, which can be a year, where the manual promises twice the reclaim age. Their stay was then limited.
 
-The objects that stayed were waiting for a backup of a higher table version, which a cluster that has gone quiet never gives. That cause was read, and not proved. The run allowed 120 s, which is less than the manual's
+The objects that stayed were waiting for a backup of a higher table version, which a cluster that has gone quiet never gives. With that mended, the bucket emptied. The first run allowed 120 s, which is less than the manual's
 twice the reclaim age, so the check now allows the longer of the two.
+
+### Every client
+
+Each run has 15 producers of the five stock clients, with transactions, a carrier and a feed, a group of each client, eight raw live readers, and 24 of Cleave's own clients. From 00180ebfc on it also has a crowd of 18 live readers.
+The ring changes about every second. "Held" allows what the manual does: after a fault, producers without idempotence repeated, reordered or failed, and those with `acks=0` lost up to 13%.
+
+| commit | settings | faults | ring changes | result |
+| --- | --- | --- | ---: | --- |
+| 3585f3f | a reclaim age of 10 s | two floods of 2.7 million appends together, killed heirs, a stop, a link of 8 Mbit/s, a move of the store | 60 | Held. The floods missed their aim, and went to all nodes, so the policy moved nothing. |
+| 00180ebfc | defaults | 12, among them a link of 2 Mbit/s, twelve freezes of 1 to 3.5 s, and one of 40 s | 114 | Held, with 297,720 records read by the crowd. No send waited over 13 s, so the frozen node's clients were freed. |
+| the same | three nodes in three zones, founded by the command | each disk replaced the moment that `/rollz` allowed; with a machine down, two clean restarts and an old disk | 90 | Held. |
+
+### The store's members
+
+| commit | members | bequests | writes | result |
+| --- | ---: | ---: | ---: | --- |
+| c6f1b8675 | 3 | 11 | 5,906 | Held. |
+| 00180ebfc | 3 | 12 | 5,927 | Held. |
+| 4492863e5, changed to ignore how far the stopped member came | 3 | 5 | 6,033 | **The planted bug was found:** 318 writes got versions that had been given out before. |
+
+### Logins
+
+On 00180ebfc, twelve clients of Java's and librdkafka's sent 245,867 records through 75 ring changes, a new signing key, new certificates and five faults. Every record was read, and no client saw an error before the faults.
+All 97 probes got the answer that the manual gives: for 17 kinds of wrong token, three of wrong certificate, seven ways for rights to end, and a provider that hangs. No log had a credential.
 
 ## Wrong guesses
 
 - **That a network namespace keeps two SeaweedFS servers apart.** Its parts talk through sockets in `/tmp` that are named by their ports, so one run's requests reached another's store. Three runs were thrown away, and each store now has a `/tmp` of its own.
 - **That a gateway refuses a deletion outside the scope as unauthorized.** It may first say `NOT_CONTROLLER`, which clients retry. The check now takes either, and looks that the topic stays.
+
+## What wasn't tried
+
+- `lab/promises/run` has started no real run. Its scenarios were played one by one, with options close to those in `runs.txt`, and the script itself only with a stand-in for them.
+- Real S3, ledgers of several parts, a wrong bucket on one node, a fork of a cluster that goes on deleting objects, a backup that isn't the newest, and upgrades with packs.
+- Power cuts, wrong clocks, slow disks, BookKeeper, quotas, groups with several members, the consumer protocol, and commits' own guarantees. Nothing checks that records go at the end of their retention.
+- Relays, spare nodes, and the policy's moves that spread a topic's partitions, which need larger or older clusters. Kubernetes itself.
+- Logins by kafkajs, Sarama and kafka-python, and a real identity provider.
+- A client library's own commits are checked only by what its group read, so one that went back shows only in a run without faults.
