@@ -28,7 +28,7 @@ Each was made once, on a machine that eight others were using, at loads of 90 to
 | the same | ordinary topics, a bucket | full disks, two changes of the retention, a restore, 4 of 16 ledgers' objects given up | 91,841 | 64 | Held. |
 | the same | logs of 5 s, zones, no bucket | all disks full, rot, a killed heir, a restore, a fork | 84,327 | 82 | Held. |
 | the same | ordinary topics, no bucket | killed heirs, rot, full disks, a restore | 60,735 | 56 | Held. |
-| a4ceecb8a | ordinary topics, a bucket | the deck and seed of the run whose objects stayed | 61,050 | 47 | Held, and the objects went about two and a half minutes after their last round. |
+| a4ceecb8a | ordinary topics, a bucket | the deck and seed of the run whose objects stayed | 61,050 | 47 | Held, and the objects were gone within three minutes of their last round. |
 
 Reading the code showed that packs would have kept deleted bytes for a whole tier's life, which can be a year, where the manual promises twice the reclaim age. Their stay was then limited.
 
