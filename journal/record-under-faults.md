@@ -45,6 +45,7 @@ The ring changes about every second. "Held" allows what the manual does: after a
 | 3585f3f | a reclaim age of 10 s | two floods of 2.7 million appends together, killed heirs, a stop, a link of 8 Mbit/s, a move of the store | 60 | Held. The floods missed their aim, and went to all nodes, so the policy moved nothing. |
 | 00180ebfc | defaults | 12, among them a link of 2 Mbit/s, twelve freezes of 1 to 3.5 s, and one of 40 s | 114 | Held, with 297,720 records read by the crowd. No send waited over 13 s, so the frozen node's clients were freed. |
 | the same | three nodes in three zones, founded by the command | each disk replaced the moment that `/rollz` allowed; with a machine down, two clean restarts and an old disk | 90 | Held. |
+| the same | defaults | none, but two floods of 3 million appends together, each at one node | 82 | Nothing was lost, repeated, reordered, refused or rebalanced, even with `acks=0`. The policy made two changes of its own. |
 
 ### The store's members
 
@@ -52,6 +53,7 @@ The ring changes about every second. "Held" allows what the manual does: after a
 | --- | ---: | ---: | ---: | --- |
 | c6f1b8675 | 3 | 11 | 5,906 | Held. |
 | 00180ebfc | 3 | 12 | 5,927 | Held. |
+| the same | 5 | 6 | 4,979 | Held. |
 | 4492863e5, changed to ignore how far the stopped member came | 3 | 5 | 6,033 | **The planted bug was found:** 318 writes got versions that had been given out before. |
 
 ### Logins
