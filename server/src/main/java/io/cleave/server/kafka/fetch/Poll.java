@@ -370,7 +370,7 @@ final class Poll {
     private void takeRecent(List<PollResult> backlogs, int roomBytes) {
         int left = roomBytes;
         for (PollResult topic : backlogs) {
-            left = topic.takeRecent(fetched, left);
+            left = topic.takeRecent(left);
         }
         RequestMetrics.SHARED_BYTES.add(roomBytes - left);
     }

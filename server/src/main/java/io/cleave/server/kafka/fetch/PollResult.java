@@ -45,7 +45,8 @@ final class PollResult {
     private int batches;
     private long firstOffset;
     private long nextOffset;
-    private RecentBatches.@Nullable Batch recent;
+    private @Nullable RecentRun recent;
+    private int recentBatch;
     private long recentFrom = Long.MAX_VALUE;
     private boolean adopted;
     private boolean tooLarge;
@@ -288,34 +289,49 @@ final class PollResult {
      *
      * @param largestBytes a first batch over this is left to the log, whose reader knows when such a one may be sent
      */
-    void findRecent(RecentBatches batches, int largestBytes, long nowNanos) {
+    void findRecent(RecentBatches all, int largestBytes, long nowNanos) {
         if (adopted
                 || view == null
                 || offset < view.deletedBefore()
                 || (view instanceof KeptView kept && offset < kept.tailStart())) {
             return;
         }
-        RecentBatches.Batch first = batches.firstFrom(cursor.hash(), view.life(), offset, nowNanos);
-        if (first != null && first.end() <= end() && first.bytes.length <= largestBytes) {
-            recent = first;
-            recentFrom = first.offset;
+        RecentRun run = all.firstFrom(cursor.hash(), view.life(), offset, nowNanos);
+        int first = run == null ? 0 : run.firstFrom(offset);
+        if (run != null && run.endOfWhatFits(first, Math.min(end(), run.offsetOf(first + 1)), largestBytes) > first) {
+            recent = run;
+            recentBatch = first;
+            recentFrom = run.offsetOf(first);
             adopted = recentFrom == offset;
         }
     }
 
     /** Takes the recent batches that follow what it has, as far as they fit. Returns the room that is left. */
-    int takeRecent(FetchedBytes memory, int roomBytes) {
+    int takeRecent(int roomBytes) {
         int left = roomBytes;
-        long end = end();
-        while (recent != null
-                && error == Errors.NONE
-                && recent.offset == nextOffset()
-                && recent.end() <= end
-                && recent.bytes.length <= left
-                && (!hasRecords() || bytes() + recent.bytes.length <= maxBytes)) {
-            keep(recent.offset, recent.records, ByteBuffer.wrap(recent.bytes), memory, 0);
-            left -= recent.bytes.length;
-            recent = recent.next();
+        while (recent != null && error == Errors.NONE && recent.offsetOf(recentBatch) == nextOffset()) {
+            // Once a run has a next one it is complete, so this comes before the look at its batches.
+            RecentRun following = recent.next;
+            int at = recent.positionOf(recentBatch);
+            int own = hasRecords() ? maxBytes - bytes() : Math.max(maxBytes, recent.positionOf(recentBatch + 1) - at);
+            int end = recent.endOfWhatFits(recentBatch, end(), Math.min(left, own));
+            if (end > recentBatch) {
+                if (records == null) {
+                    records = new OffHeapRecords();
+                    firstOffset = offset;
+                }
+                records.addWhole(recent.bytes, at, recent.positionOf(end) - at);
+                left -= recent.positionOf(end) - at;
+                nextOffset = recent.offsetOf(end);
+                recordCount += nextOffset - recent.offsetOf(recentBatch);
+                batches += end - recentBatch;
+                recentBatch = end;
+            }
+            if (following == null || end < recent.count()) {
+                break;
+            }
+            recent = following;
+            recentBatch = 0;
         }
         return left;
     }

@@ -11,7 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest small batches of the topics that several readers follow, kept as they are stored. All readers that keep up take them from
+ * The newest small batches of the topics that several readers follow. All readers that keep up take them from
  * here, so none has to find them in the topic's index and cut them out of the log. The node's thread adds, and any thread reads.
  *
  * <p>A batch may be here before it is durable, so a reader takes only those below the end of a view that it has been shown.
@@ -23,45 +23,16 @@ final class RecentBatches {
     /** Only the log can tell that a record has expired, so it may be served for this much longer. */
     static final long MAX_AGE_NANOS = Duration.ofSeconds(10).toNanos();
 
-    /** For its object, and its place in the map. */
-    private static final int OVERHEAD_BYTES = 160;
+    /** A run is dropped whole, so it takes batches for only a part of that time. */
+    static final long OPEN_NANOS = MAX_AGE_NANOS / 4;
 
-    /** One batch, linked to those just before and after it in its topic. */
-    static final class Batch {
-        final long offset;
-        final int records;
-        final byte[] bytes;
-        private final long hash;
-        private final long life;
-        private final long storedAtNanos;
-        private volatile @Nullable Batch previous;
-        private volatile @Nullable Batch next;
-
-        private Batch(long hash, long life, long offset, int records, byte[] bytes, long storedAtNanos) {
-            this.hash = hash;
-            this.life = life;
-            this.offset = offset;
-            this.records = records;
-            this.bytes = bytes;
-            this.storedAtNanos = storedAtNanos;
-        }
-
-        long end() {
-            return offset + records;
-        }
-
-        /** The one that begins at its end, if that is here. */
-        @Nullable
-        Batch next() {
-            return next;
-        }
-    }
+    private static final int MOST_RUN_BYTES = 32 << 10;
 
     private final long maxBytes;
-    private final Map<Long, Batch> newest = new ConcurrentHashMap<>();
+    private final Map<Long, RecentRun> newest = new ConcurrentHashMap<>();
 
     // These two belong to the node's thread.
-    private final Queue<Batch> oldestFirst = new ArrayDeque<>();
+    private final Queue<RecentRun> oldestFirst = new ArrayDeque<>();
     private long heldBytes;
 
     RecentBatches(long maxBytes) {
@@ -73,19 +44,26 @@ final class RecentBatches {
         if (batch.remaining() > MAX_BATCH_BYTES || Batches.isTransactional(batch)) {
             return;
         }
-        byte[] bytes = new byte[batch.remaining()];
-        batch.get(batch.position(), bytes);
-        Batch added = new Batch(hash, life, offset, records, bytes, nowNanos);
-        Batch before = newest.get(hash);
-        if (before != null && before.life == life && before.end() == offset) {
+        RecentRun last = newest.get(hash);
+        RecentRun before = last != null && last.life == life && last.offsetOf(last.count()) == offset ? last : null;
+        boolean isOpen = before != null && nowNanos - before.beganAtNanos < OPEN_NANOS;
+        if (before != null && isOpen && before.add(records, batch)) {
+            return;
+        }
+        // A quiet topic's runs have one batch each, and a busy one's grow.
+        int hoped = before == null ? 1 : isOpen ? 2 * before.count() : (before.count() + 1) / 2;
+        int batches = Math.min(hoped, MOST_RUN_BYTES / batch.remaining());
+        RecentRun added = new RecentRun(hash, life, offset, batches, batch.remaining(), nowNanos);
+        added.add(records, batch);
+        if (before != null) {
             added.previous = before;
             before.next = added;
         }
         newest.put(hash, added);
         oldestFirst.add(added);
-        heldBytes += OVERHEAD_BYTES + bytes.length;
+        heldBytes += added.heapBytes();
         while (!oldestFirst.isEmpty()
-                && (heldBytes > maxBytes || nowNanos - oldestFirst.element().storedAtNanos > MAX_AGE_NANOS)) {
+                && (heldBytes > maxBytes || nowNanos - oldestFirst.element().beganAtNanos > MAX_AGE_NANOS)) {
             drop(oldestFirst.remove());
         }
     }
@@ -95,24 +73,24 @@ final class RecentBatches {
         newest.keySet().removeIf(range::contains);
     }
 
-    /** Of the unbroken run of batches that ends with the topic's newest, the first that begins at the offset or later. */
+    /** Of the runs that lead up to the topic's newest without a gap, the first that has a batch which begins at the offset or later. */
     @Nullable
-    Batch firstFrom(long hash, long life, long offset, long nowNanos) {
-        Batch first = null;
-        for (Batch batch = newest.get(hash);
-                batch != null
-                        && batch.life == life
-                        && batch.offset >= offset
-                        && nowNanos - batch.storedAtNanos <= MAX_AGE_NANOS;
-                batch = batch.offset == offset ? null : batch.previous) {
-            first = batch;
+    RecentRun firstFrom(long hash, long life, long offset, long nowNanos) {
+        RecentRun first = null;
+        for (RecentRun run = newest.get(hash);
+                run != null
+                        && run.life == life
+                        && run.offsetOf(run.count() - 1) >= offset
+                        && nowNanos - run.beganAtNanos <= MAX_AGE_NANOS;
+                run = run.offsetOf(0) <= offset ? null : run.previous) {
+            first = run;
         }
         return first;
     }
 
-    private void drop(Batch oldest) {
-        heldBytes -= OVERHEAD_BYTES + oldest.bytes.length;
-        Batch next = oldest.next;
+    private void drop(RecentRun oldest) {
+        heldBytes -= oldest.heapBytes();
+        RecentRun next = oldest.next;
         if (next == null) {
             newest.remove(oldest.hash, oldest);
         } else {

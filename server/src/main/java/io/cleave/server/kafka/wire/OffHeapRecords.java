@@ -50,7 +50,21 @@ public final class OffHeapRecords implements BaseRecords {
     public void begin(long offset, ByteBuffer batch) {
         int at = last.at + last.length;
         fill(batch);
-        last.buffer.setLong(at, offset).setInt(at + LEADER_EPOCH_AT, -1);
+        place(last.buffer, at, offset);
+    }
+
+    /** Makes a stored batch into one for a response. */
+    public static void place(ByteBuf buffer, int at, long offset) {
+        buffer.setLong(at, offset).setInt(at + LEADER_EPOCH_AT, -1);
+    }
+
+    /** For batches that are {@linkplain #place placed} already, in a buffer that other responses share and that may be on the heap. */
+    public void addWhole(ByteBuf buffer, int at, int bytes) {
+        last = new Stretch(buffer, at);
+        last.length = bytes;
+        stretches.add(last);
+        size += bytes;
+        unusedBytes += buffer.capacity() - bytes;
     }
 
     /** Takes as many of the bytes as it has room for. */

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +41,21 @@ class IdleReadersTest {
         }
 
         assertThat(crowd).allMatch(IdleReadersTest::looks);
+    }
+
+    @Test
+    @Timeout(value = 1, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void norDoesOneThatLeavesTheViewAsItWasThoughTheReadersThreadKeepsUp() {
+        List<Session> crowd = crowd(100_000, true, TOPIC);
+
+        for (int i = 0; i < 1_000_000; i++) {
+            watches.durable(Map.of(TOPIC, EMPTY));
+            while (!readersThread.isEmpty()) {
+                readersThread.remove().run();
+            }
+        }
+
+        assertThat(crowd).noneMatch(IdleReadersTest::looks);
     }
 
     @ParameterizedTest

@@ -7,6 +7,7 @@ import io.cleave.server.kafka.common.Batches;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -68,8 +69,17 @@ class RecentBatchesTest {
 
     @Test
     void theOldestGoWhenTheyTakeTooMuchOrAreTooOld() {
-        add(0, 2, 4, 6, 8, 10, 12, 14, 16, 18);
-        assertThat(from(0)).containsExactly(4L, 6L, 8L, 10L, 12L, 14L, 16L, 18L);
+        for (long offset = 0; offset < 20; offset += 2) {
+            add(offset);
+            now += RecentBatches.OPEN_NANOS;
+        }
+        now -= RecentBatches.OPEN_NANOS;
+        assertThat(from(0)).containsExactly(10L, 12L, 14L, 16L, 18L);
+
+        for (long hash = 100; hash < 106; hash++) {
+            recent.add(hash, LIFE, 0, 1, ByteBuffer.allocate(BYTES), now);
+        }
+        assertThat(from(0)).containsExactly(18L);
 
         now += RecentBatches.MAX_AGE_NANOS + 1;
         assertThat(from(18)).isEmpty();
@@ -82,8 +92,9 @@ class RecentBatchesTest {
     }
 
     private List<Long> from(long offset) {
-        return Stream.iterate(recent.firstFrom(HASH, LIFE, offset, now), Objects::nonNull, RecentBatches.Batch::next)
-                .map(batch -> batch.offset)
+        return Stream.iterate(recent.firstFrom(HASH, LIFE, offset, now), Objects::nonNull, run -> run.next)
+                .flatMap(run -> IntStream.range(run.firstFrom(offset), run.count())
+                        .mapToObj(batch -> run.bytes.getLong(run.positionOf(batch))))
                 .toList();
     }
 }

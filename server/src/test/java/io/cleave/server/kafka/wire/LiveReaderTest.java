@@ -7,7 +7,9 @@ import io.cleave.common.Tags;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -18,6 +20,8 @@ import org.apache.kafka.common.protocol.types.RawTaggedField;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two live sessions follow "t". One moves by itself, and the other is of a client that names every step. */
 class LiveReaderTest {
@@ -73,6 +77,32 @@ class LiveReaderTest {
         assertThat(node.logReads).isPositive();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void anyMixOfSizesComesWholeAndInOrderWithinTheReadersLimit(int seed) {
+        Random random = new Random(seed);
+        int mostBytes = 1 << (3 * seed);
+        moving.mostBytes = mostBytes;
+        List<String> written = new ArrayList<>();
+        List<String> read = new ArrayList<>();
+        for (int round = 0; round < 20; round++) {
+            for (int batches = 1 + random.nextInt(30); batches > 0; batches--) {
+                String[] values = new String[1 + random.nextInt(3)];
+                Arrays.fill(values, "x".repeat(random.nextInt(random.nextInt(40) == 0 ? 20_000 : 300)));
+                Arrays.stream(values).forEach(value -> written.add(written.size() + " " + value));
+                append(values);
+            }
+            while (read.size() < written.size()) {
+                MemoryRecords records = (MemoryRecords) moving.poll(List.of()).records();
+                assertThat(records.sizeInBytes()).isLessThanOrEqualTo(Math.max(mostBytes, records.firstBatchSize()));
+                read.addAll(valuesOf(new PartitionData().setRecords(records)));
+                moving.place = read.size();
+            }
+        }
+
+        assertThat(read).isEqualTo(written);
+    }
+
     private void append(String... values) {
         SimpleRecord[] records = List.of(values).stream()
                 .map(value -> new SimpleRecord(value.getBytes(StandardCharsets.UTF_8)))
@@ -100,6 +130,12 @@ class LiveReaderTest {
     private final class Reader {
         private final int id;
         private int epoch;
+        int mostBytes = Integer.MAX_VALUE;
+
+        /** It names its offset only if the node hasn't moved it there. */
+        long place;
+
+        private long movedTo;
 
         Reader(int bytesOfTag) {
             FetchRequestData opening = new FetchRequestData().setSessionEpoch(0).setTopics(topicAt(0));
@@ -111,11 +147,14 @@ class LiveReaderTest {
             FetchRequestData request = new FetchRequestData()
                     .setSessionId(id)
                     .setSessionEpoch(++epoch)
-                    .setTopics(named);
+                    .setMaxBytes(mostBytes)
+                    .setTopics(place > movedTo ? topicAt(place) : named);
             FetchResponseData response = (FetchResponseData) calls.call(request, 12);
             assertThat(response.responses()).extracting(topic -> topic.topic()).containsExactly("t");
             assertThat(response.sessionId()).isEqualTo(id);
-            return response.responses().get(0).partitions().get(0);
+            PartitionData answer = response.responses().get(0).partitions().get(0);
+            movedTo = CheckTags.nextOffsetIn(answer.unknownTaggedFields()).orElse(0);
+            return answer;
         }
     }
 }
