@@ -16,8 +16,8 @@ final class WriteSchedule {
     /** A quicker write costs no less CPU. */
     private static final long MIN_WRITE_NANOS = 400_000;
 
-    /** A write that waits for the network costs packets, and a little more gathering is lost in its time. A slower one has stalled. */
-    private static final long MAX_WRITE_NANOS = 5_000_000;
+    /** A slower write probably waits for the network. */
+    private static final long MAX_WRITE_NANOS = 1_500_000;
 
     /** So that one large entry is soon forgotten. */
     private static final int MAX_APPENDS_COUNTED = 100;
