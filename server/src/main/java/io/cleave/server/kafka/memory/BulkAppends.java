@@ -22,19 +22,8 @@ import java.util.Queue;
 public final class BulkAppends {
     public static final int MIN_BYTES = 8 << 10;
 
-    /** At the least, for what has been let in and hasn't reached the node, and for what the log is behind with. */
+    /** For what has been let in and hasn't reached the node, and for what the log is behind with. */
     static final int WINDOW_BYTES = 512 << 10;
-
-    /**
-     * The window also holds as much as the log stores in this time. A request of a megabyte would otherwise be read, checked, sent and
-     * synced all alone, and three of those four would always be idle.
-     */
-    static final long WINDOW_NANOS = Duration.ofMillis(10).toNanos();
-
-    /** Refusals are answered at any rate. */
-    private static final int MOST_WINDOW_BYTES = 8 << 20;
-
-    static final long RATE_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
 
     /** A request that arrives slowly, or is refused on its way to the node, keeps the others waiting no longer than this. */
     static final long MAX_TRANSIT_NANOS = Duration.ofMillis(3).toNanos();
@@ -52,9 +41,6 @@ public final class BulkAppends {
     private final Runnable updateWanted;
     private long inTransitBytes;
     private long backlogBytes;
-    private long windowBytes = WINDOW_BYTES;
-    private long intervalBeganNanos = System.nanoTime();
-    private long answeredInInterval;
     private volatile long largeFromBytes = MIN_BYTES;
 
     /** Of the large requests that the node has taken in and not answered. */
@@ -94,7 +80,6 @@ public final class BulkAppends {
 
     public synchronized void answered(long bytes) {
         unansweredBytes -= bytes;
-        answeredInInterval += bytes;
     }
 
     private void endOldestTransit() {
@@ -104,12 +89,6 @@ public final class BulkAppends {
 
     /** For the node's thread. Returns when it must be called again at the latest. */
     public synchronized long update(Crowding crowding, long nowNanos) {
-        if (nowNanos - intervalBeganNanos >= RATE_INTERVAL_NANOS) {
-            long stored = answeredInInterval * WINDOW_NANOS / (nowNanos - intervalBeganNanos);
-            windowBytes = Math.max(WINDOW_BYTES, Math.min(MOST_WINDOW_BYTES, stored));
-            intervalBeganNanos = nowNanos;
-            answeredInInterval = 0;
-        }
         long othersBytes = Math.max(0, crowding.heldBytes() - unansweredBytes);
         backlogBytes = crowding.writtenBytes() + crowding.heldBytes() - 2 * othersBytes;
         long large = MIN_BYTES * Math.max(1, crowding.waitNanos() / WAIT_PER_MIN_BYTES_NANOS);
@@ -132,7 +111,7 @@ public final class BulkAppends {
     }
 
     private boolean hasRoom() {
-        return inTransitBytes + backlogBytes < windowBytes;
+        return inTransitBytes + backlogBytes < WINDOW_BYTES;
     }
 
     private void letIn(int bytes) {

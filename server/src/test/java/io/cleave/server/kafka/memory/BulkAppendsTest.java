@@ -40,19 +40,6 @@ class BulkAppendsTest {
     }
 
     @Test
-    void aQuickLogHasSeveralLargeRequestsUnderWayAndASlowOneAgainOnlyOne() {
-        long later = beganNanos + 2 * BulkAppends.RATE_INTERVAL_NANOS;
-        bulk.arrived(30 << 20);
-        bulk.answered(30 << 20);
-        bulk.update(new Crowding(1 << 20, 0, 0), later);
-
-        assertThat(passes("second", 1 << 20)).isTrue();
-        bulk.arrived(0);
-        bulk.update(new Crowding(1 << 20, 0, 0), later + BulkAppends.RATE_INTERVAL_NANOS);
-        assertThat(passes("third", 1 << 20)).isFalse();
-    }
-
-    @Test
     void aRequestThatNeverReachesTheNodeHoldsUpTheOthersOnlyBriefly() {
         assertThat(passes("stalled", WINDOW)).isTrue();
         assertThat(passes("next", WINDOW)).isFalse();
