@@ -143,3 +143,26 @@ The measured figures are from the shortened runs above. The roofline is a C serv
   and no method of ours has 3%. Only fewer of them would help, and each way to that lengthens the waits, as above. What we haven't tried is one thread for the port and the node together, and one process for each machine.
 - **Mixed-traffic** has 7,200 connections that each carry a lone append, and 24 compilers. The port and the compilers take 6 cores between them.
 - **The highest rate.** The port alone takes 4.2 of the 5 cores that the target allows.
+
+## What followers added
+
+3585f3f seemed to have made hot-split dearer and the ceiling lower. These alternated on an idle machine. Hot-split was cut to 15 s of warm-up and 18 s, and its cores are those of 8 s after the split.
+For the ceilings one owner of 50,000 topics had four cores, and its three copies had three together.
+
+| | dd0c27e | 3585f3f |
+| --- | --- | --- |
+| hot-split: all cores | 7.28, 7.29, 7.25 | 7.41, 7.34, 7.15 |
+| the same over the whole traffic | 6.96, 7.10, 6.94 | 7.57, 7.60, 7.42 |
+| the Kafka port | 1.88, 1.88, 1.89 | 1.63, 1.77, 1.69 |
+| followers' replay | 0.10, 0.09, 0.10 | 0.27, 0.26, 0.27 |
+| its median, ms | 2.7, 3.0, 2.7 | 2.9, 3.0, 3.0 |
+| thousand appends a second in full requests | 419, 532, 513 | 301, 315, 327 |
+| the same in lone appends | 141, 129, 141 | 123, 133, 157 |
+
+**Both come from followers, and the owner is no slower.** Their replay and their reading take what the lean port saved. At the ceiling they fill the copies' three cores, and the owner's thread is busy for only 72 to 82% of the time.
+With `node.follow.above=0`, one run of 3585f3f reached 549,000. A follower spends 27% of its time on checkpoints' shares, 22% on packing, 22% on fetching topics into the cache and 13% on unpacking. None of that has been removed.
+
+The targets of 800,000 and 350,000 are missed. With full requests, the owner's thread spends 25% on packing topics after each turn, 16% on fetching them into the cache, 7% on unpacking, 20% on storing and 9% on sending.
+So about a third is the price of [packed topics](packed-topics.md). Lone appends are bound by the port, at 20 µs each, of which [half is the kernel's](lean-produce.md#what-is-in-the-way).
+
+A typical hot append had been 6 ms slower than dd0c27e's on one set of 87 machines, and 11 to 14 ms quicker on another. Here the two differ by 0.2 ms. By `WriteSchedule`'s rule, the fleet's linger adds about 1 ms to both. We found no cause in the code.

@@ -27,11 +27,18 @@ We had [turned this way down](whole-machine.md), because spares are cold and a f
 
 | | 400 owners | 50 owners |
 | --- | --- | --- |
-| `kestrel.yaml`: the servers' cores | 106, 101 | 57 |
-| its worst second's p99, ms | 158, 231 | 52 |
-| a typical append, ms | 27, 25 | 11 |
+| `kestrel.yaml`: the servers' cores | 100 | 62 |
+| its worst second's p99, ms | 272 | 52 |
+| a typical hot append, and another, ms | 13 and 17 | 11 and 9 |
 
-**Those columns are of different machines, and the second's were calm.** Its one run also had a linger of 5 ms instead of 20, and hot pieces that needed no relay, so only the cores can be put down to the spares.
-Of the 57, the port took 11.4, bookies 11.3, the nodes' threads 11.2, compilers 5.8, peers 3.3, readers' requests 2.5, and followers and 350 idle JVMs the rest.
+Those are single runs of one build on one calm set of machines. The second also had a linger of 5 ms instead of 20, and higher thresholds for relays, followers and the short timeout. [The full tables](where-the-time-goes.md) have later runs.
 
 On one busy machine, `workloads/extra/quiet-nodes.yaml` took 280 µs for an append without the compilers, and its median was 11.3 ms. With twice the nodes and the load, and one owner in four, it took 190 µs and 4.8 ms. Those are single runs.
+
+## What is in the way
+
+**The target of 40 cores is missed.** Of the 62, bookies took 13.5, the port 12.2, the nodes' threads 11.9, compilers 6.3, peers 3.5 and readers' requests 2.7. The other 12 are followers and [350 idle JVMs](idle-node.md).
+By `WriteSchedule`'s rule each owner writes every 2.4 ms, which is too often for the third copy to be held back. Letting a write's price follow its time up to 5 ms, for 1.5, would make that 3.5 ms.
+We count about 8 cores less for 0.6 ms more of waiting. It wasn't run, since the idle machine can't delay packets, and so it isn't applied. `log.linger=10ms` does about the same.
+
+**A spare is a cold heir.** It has compiled the replay but never the port, and no client is connected to it. At full size that was the last 1 to 3 s of the waits after a machine or a zone was lost. A rehearsal of the port's path would mend only the first of those.

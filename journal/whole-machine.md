@@ -30,6 +30,16 @@ The waits now fall while the syncs are still slow, to about 0.45 s. We take the 
 
 ## Records of a megabyte among tiny ones
 
-**This is unsolved.** The target was the disk's rate, and 25 ms for the tiny ones. `BulkAppends` lets a request of a megabyte in only when the one before is durable, so reading, checking, sending and syncing never overlap.
+**The target is missed.** It was the disk's rate, and 25 ms for the tiny ones. `BulkAppends` lets a request of a megabyte in only when the one before is durable, so reading, checking, sending and syncing never overlap.
 [A window of 10 ms of the log's rate](patches/bulk-window-by-rate.patch) lets them. In three pairs of runs that began cold at 280 MB a second, the log took 181, 290 and 195 MB a second with it, and 276 and 212 without, where one run's figure was cut off.
 All but one ended many seconds behind, and the one disk took 580 to 900 MB a second for the three copies. So no gain was shown, and the patch isn't applied. `workloads/extra/large-among-tiny.yaml` now ramps up, so that a cold start doesn't decide the run.
+
+Three more pairs alternated on an idle machine, cut to 16 s with a ramp of 10. They showed no gain either, and the patch stays out.
+
+| at up to 280 MB a second | 3585f3f | with the patch |
+| --- | --- | --- |
+| the median of all appends, ms | 9.8, 8.4, 7.5 | 10.2, 12.2, 8.8 |
+| the worst second's p99, ms | 184, 175, 2,753 | 4,456, 1,278, 65 |
+
+So the log does take 280 MB a second, at which the one disk writes about 850. It took 2 GB a second from one writer for a second. Half of the runs stalled in their last seconds, after about 7 GB, and we haven't found out whether that is the disk.
+Below 150 MB a second most seconds' p99 was 10 to 25 ms. The lab doesn't time the tiny appends apart, and a client sends them on the same connection as the large ones.

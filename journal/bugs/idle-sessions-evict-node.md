@@ -15,3 +15,5 @@ A first attempt dismissed idle readers one by one on the node's thread. That sti
 **Cost.** Beyond that rate, a live reader of a shared topic needs a look before its next records, as a stock reader does. A node's fetches wait while a large crowd is being signalled.
 
 **Tests.** `IdleReadersTest`, whose `theyCostAChangeNothing` fails without the fix. On real processes there is now no eviction with either kind of session, and another tenant's appends wait for 0.2 s at most.
+
+**Since then** no reader is dismissed. The thread [notes a change once](../fan-out.md), and only readers that have polled since the last one are told, so a live reader needs no look.
