@@ -41,5 +41,5 @@ Three more pairs alternated on an idle machine, cut to 16 s with a ramp of 10. T
 | the median of all appends, ms | 9.8, 8.4, 7.5 | 10.2, 12.2, 8.8 |
 | the worst second's p99, ms | 184, 175, 2,753 | 4,456, 1,278, 65 |
 
-So the log does take 280 MB a second, at which the one disk writes about 850. It took 2 GB a second from one writer for a second. Half of the runs stalled in their last seconds, after about 7 GB, and we haven't found out whether that is the disk.
+So the log does take 280 MB a second, at which the one disk writes about 850. It took 2 GB a second from one writer for a second. Half of the runs stalled in their last seconds, after about 8 GB, and we haven't found out whether that is the disk.
 Below 150 MB a second most seconds' p99 was 10 to 25 ms. The lab doesn't time the tiny appends apart, and a client sends them on the same connection as the large ones.
