@@ -54,6 +54,13 @@ a reader with 64 KiB, and gives it more only if it comes back quickly (`Appetite
 
 A response still has one batch of any size, so slow readers of batches of a megabyte fill the memory as before. A reader that has proved quick therefore waits for a small pool of its own. A new one must still wait its turn once.
 
+The case that had found this was played once with each size, on a busy machine. Its figure is the best of six or seven reads of 60 MB, so it doesn't show a new reader's first wait. It had been 0.6 MB/s.
+
+| a quick consumer's MB/s, beside 300 slow ones and alone | directly | through a gateway |
+| --- | --- | --- |
+| batches of 100 KB | 422 and 298 | 190 and 142 |
+| batches of 1 MB | 462 and 229 | 202 and 161 |
+
 ## Consumers behind gateways
 
 Each keeps a long poll of its own at each owner, so they could take all of a node's connections, and then its producers were refused too. A node now has a sixteenth more connections, which are closed if they fetch, and the status no longer advises gateways for consumers.
