@@ -118,3 +118,10 @@ Here is every run, in the order in which they were made, with commit `2781d69` o
    or less during the others. That hurts the peers, which use many cores, so their best runs are the fairer ones.
 
 The first four runs were on one such machine, and the rest on another.
+
+## Not yet repeated
+
+The comparison on 16, 1,000 and 50,000 topics hasn't been run since relief and the lean path came. A small trial each of `cleave-stock`, `cleave`, `kafka` and `pulsar`, at 300 appends a second on a busy machine, showed only that they still run and read everything back.
+This would repeat it, with Kafka syncing as Cleave does. Kafka can't take 50,000 topics there, for want of open files.
+
+    RUNS=$PWD/lab-runs KAFKA_SETTING=log.flush.interval.messages=1 comparison/compare kafka 16 cleave-stock 16 kafka 1000 cleave-stock 1000 pulsar 50000 cleave 50000
