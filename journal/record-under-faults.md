@@ -61,6 +61,17 @@ The ring changes about every second. "Held" allows what the manual does: after a
 On 00180ebfc, twelve clients of Java's and librdkafka's sent 245,867 records through 75 ring changes, a new signing key, new certificates and five faults. Every record was read, and no client saw an error before the faults.
 All 97 probes got the answer that the manual gives: for 17 kinds of wrong token, three of wrong certificate, seven ways for rights to end, and a provider that hangs. No log had a credential.
 
+### Runs that were cut short
+
+The machine was needed for the build, so these have no verdict.
+
+| commit | run | how far it came |
+| --- | --- | --- |
+| c6f1b8675 | `logins`, and `clients` with two rounds of clean restarts | Both were played again on 00180ebfc. |
+| 00180ebfc | `clients` with heaps of 128 MB, 60,000 topics, a reclaim age of 10 s, and floods with faults | Cleave's clients and the crowd had seen nothing wrong, and no process had ended. But nothing had expired for two minutes, as the status said, since rewriting didn't keep up with the moves. Nothing was read back. |
+| a4ceecb8a | `history` with erasure and three lost disks | It reached neither. Its reads until then were right. |
+| 4492863e5 with `round-outruns-the-backup` | `history` with restores | It didn't reach a restore. |
+
 ## Wrong guesses
 
 - **That a network namespace keeps two SeaweedFS servers apart.** Its parts talk through sockets in `/tmp` that are named by their ports, so one run's requests reached another's store. Three runs were thrown away, and each store now has a `/tmp` of its own.
@@ -68,7 +79,9 @@ All 97 probes got the answer that the manual gives: for 17 kinds of wrong token,
 
 ## What wasn't tried
 
-- `lab/promises/run` has started no real run. Its scenarios were played one by one, with options close to those in `runs.txt`, and the script itself only with a stand-in for them.
+- `lab/promises/run` has finished no real run. Its scenarios were played one by one, with options close to those in `runs.txt`, and the script itself with a stand-in for them.
+- So these lines of `runs.txt` have never ended, and may have faults of their own: both `planted-*`, `clients-memory`, `clients-gateway` and `history-erasure`. **Relief for short memory and erasure from packs are still untested.**
+  `clients` and `history` have caught only losses that were planted in their records, and no real one.
 - Real S3, ledgers of several parts, a wrong bucket on one node, a fork of a cluster that goes on deleting objects, a backup that isn't the newest, and upgrades with packs.
 - Power cuts, wrong clocks, slow disks, BookKeeper, quotas, groups with several members, the consumer protocol, and commits' own guarantees. Nothing checks that records go at the end of their retention.
 - Relays, spare nodes, and the policy's moves that spread a topic's partitions, which need larger or older clusters. Kubernetes itself.
