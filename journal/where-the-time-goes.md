@@ -6,6 +6,35 @@ This file gets a table for the main job at full size before each round of speed 
 
 **The question.** Do the default settings keep the gain, now that the lab splits the busiest piece? And what does the loss of a zone cost among 400 nodes, which has never been run?
 
+4492863 ran once for each row, with default settings, on 2027-01-10. These machines were worse than the last set. Their hosts withheld 63 to 71 of the 548 cores, and a bare round trip took 3.5 to 4 ms, or over 13 to 17 ms a tenth of the time. Every run kept every promise.
+
+| run | target | measured |
+| --- | ---: | ---: |
+| **`kestrel.yaml`: the worst second's p99 in the window, ms** | 100 | **220** |
+| the same without the load machines that were slow in that second | | 102 |
+| its hot appends: typical, and the mean of the slowest 1%, ms | the limit is 7.6 | 9.6 and 129 |
+| its longest wait, s | 1 | 1.4 |
+| its servers' cores | 40 | 72 |
+| `kestrel-four-failures.yaml`: the frozen machine's longest wait, s | 0.8 | 1.5 |
+| its restart's longest wait, s | | 24 |
+| `kestrel-zone-freeze.yaml`: the longest wait, s | 3 | 13.4 |
+| the same with the zone cut off from outside instead, s | 3 | 6.4 |
+
+**`kestrel.yaml`** had two seconds of 32 over 100 ms. In the worst, one load machine sent 94% of the late appends. One machine stalled for half a second, and its eight nodes were evicted.
+Cleave made 735 moves, of which about 470 only evened out owners that had gained or lost a hot piece. It also cut a slow owner's piece of 6,700 appends a second into eight.
+
+**`kestrel-four-failures.yaml` wasn't played as written,** since one starved machine restarted 8.9 s after the others. The hot topics' p99 was back under 100 ms after 15 s and the others' after 23, but `recovery_s` was 76, since later seconds were noisy.
+
+| seconds from the fault until | a machine freezes | a zone freezes | a zone is cut off |
+| --- | ---: | ---: | ---: |
+| the lease has a new holder | | 5.0 | 1.7 |
+| the nodes are evicted | 0.5 | 7.2 | 2.6 |
+| half of their heirs are named | 0.9 | 8.1 | 3.5 |
+| half of their partitions are adopted, and the last | 1.3 and 1.4 | 9.7 and 10.8 | 5.0 and 5.6 |
+
+A frozen zone's kernels still answer, so the lease is waited out, and the new holder then gives every node two timeouts. **The last seconds of each fault went to cold heirs.** A spare that follows a log has its topics at once,
+but its port's code has never run, and a thousand writers have yet to connect to it.
+
 ## Without the relay's hop, and with one owner on each machine
 
 **The question.** Hot partitions are now divided until they need no relay, and seven of a machine's eight nodes can stand by. What does each do to the worst second, the servers' cores and the restart?
