@@ -2,6 +2,10 @@
 
 This file gets a table for the main job at full size before each round of speed work, and after each big change. The newest comes first.
 
+## With fewer moves, beside dd0c27e
+
+**The question.** Owners are no longer evened out around a hot piece, and slowness alone makes fewer pieces. Is the worst second under 100 ms with default settings, in runs that alternate with dd0c27e's on the same machines?
+
 ## With spare nodes as the default
 
 **The question.** Do the default settings keep the gain, now that the lab splits the busiest piece? And what does the loss of a zone cost among 400 nodes, which has never been run?
