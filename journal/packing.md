@@ -132,7 +132,22 @@ The time goes to reading scattered batches: 1.6 cores in the bookies, 1.4 on lin
 
 ## What it keeps
 
-[The manual](../docs/performance.md#storage) has the figures of `workloads/extra/storage-cost`.
+These are single runs of `workloads/extra/storage-cost` on a busy machine, with incompressible records. [The manual](../docs/performance.md#storage) has the bytes in the logs too. Every finished run read back as many bytes as it wrote.
+
+| for a byte of payload | target | measured |
+| --- | ---: | --- |
+| in packs, a plain topic at 200, 2,000 and 50,000 a second | 4.5 | 3.36, 3.20 and 3.06 |
+| in packs, a family at 200 and 2,000 | 4.5 | 4.04 and 3.42 |
+| in objects, at 2,000: a plain topic, and a family | 1.5 | 1.06 and 1.11 |
+| fetched from objects for a byte served: 530 KB, 2.8 KB and 213 bytes | 2 | 1.22, 1.71 and 1.81, in 12, 2 and 1 requests |
+| read from the disks for a byte served, once packed | 2 | **5.0** for 13 MB. For smaller topics the nodes' other reads, 1 to 3 MB in each replay, hide it |
+| sent between three nodes, a family at 2,000 and 200 | 8 | **14 and 22**, and packing sends about two more |
+
+Packs outlast their records, which the simulator puts at a further 16%. That would take the quiet family to 4.7.
+The 5.0 is probably whole entries being read, which hold other topics' blocks too. The bytes between nodes weren't worked on: a record is three appends and two deliveries, so by calculation 7.3 copies of it cross before any header.
+
+Three more runs with objects shared the machine with each other. Two gave up waiting, one of them for the bucket itself. The third, a family at 200 a second, **put 4.36**, which is about three times what its packs hold, as repeated requests would make it.
+SeaweedFS names its Unix sockets by their ports, so those servers probably reached each other. That wasn't shown, and the runs weren't repeated.
 
 ## Checks
 
