@@ -97,7 +97,7 @@ the peers' 2.7, the ports' 2.3, the bookies' 1.8 and the compilers 1.1 to 2.4. W
 
 **The backlog is one producer's.** The busiest topic has 8% of the records, and Java's producer has at most five batches of 16 KB under way to its partition. So it falls behind whenever an answer takes over 50 ms, as in the warm-up, and it caught up by only 0.7 s a second.
 
-The runs showed two more causes. Both were mended afterwards.
+The runs showed two more causes. Both were mended afterwards, and neither change has been timed.
 
 - **The policy took carriers' owners for being behind.** The time in an owner's queue included a batch's wait for its members, which are elsewhere. That is the likely cause of the unasked splits, and a carrier's partition that moves has to ask all its members again. The queue now ends when the carrier takes the batch.
 - **A full batch of 16 KB was divided on another thread,** which it shares with followers' replays, and that carrier's later batches queued behind it. It is now divided in place.

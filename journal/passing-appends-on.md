@@ -129,12 +129,13 @@ Several trips at once for each lane were considered and not built. A request wai
 
 `workloads/extra/librdkafka-waits` ran once with five moves, on the same machine. The typical move's longest wait was 32 ms for a default producer. One that refreshes its metadata every 1.5 s, and so turns during the run, had 94 ms with
 the earlier build and 116 with the later. Those figures include up to 10 ms that the script then took to notice an answer. The turn costs the 75 ms of the one clock.
+The run with 30 nodes failed as it deleted its folder, before it had printed its figures. None of these runs was alternated with commit dd0c27e.
 
 ## Other clients
 
-kafka-python 2.1.1 and 2.3.0 wrote and read 4,500 records each through ten moves, with their default settings, and their groups didn't rebalance. kafka-go and franz-go still couldn't be installed.
+kafka-python 2.1.1 and 2.3.0 wrote and read 4,500 records each through ten moves, with their default settings, and their groups didn't rebalance. Only the counts were checked, and not the order. kafka-go and franz-go still couldn't be installed.
 
 ## What comes next
 
-1. Try TLS, a saturating producer, many producers with one id, and an upgrade.
+1. Time librdkafka on 30 nodes, and `stock-hot-split` with the later fixes to carriers. Try TLS, a saturating producer, many producers with one id, and an upgrade.
 2. Find what the compilers take up at a cutover, and rehearse that too.
