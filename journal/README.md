@@ -642,6 +642,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Members lost their records at the cluster's retention, whatever their carrier's](bugs/members-ignore-carriers-retention.md) | fixed |
 | [A topic that couldn't be secured served records beyond its retention](bugs/unsecured-topic-outlasts-retention.md) | fixed |
 | [Kafka's tools showed three replicas in sync while records were short of copies](bugs/replicas-always-in-sync.md) | fixed |
+| [A store member with an empty disk waited for ever](bugs/empty-member-ignores-the-others.md) | fixed |
 | [A librdkafka transaction neither ended nor failed](bugs/rdkafka-stops-looking-for-coordinator.md) | fixed |
 | [Deleted records reached clients](bugs/deleted-records-reach-clients.md) | fixed |
 | [After a move and a failover, a held request could undo a later one](bugs/heir-forgets-earlier-changes.md) | fixed |

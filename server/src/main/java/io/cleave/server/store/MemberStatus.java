@@ -147,6 +147,14 @@ public record MemberStatus(
                 .isPresent();
     }
 
+    /** Those, and what it knows of its own id if that is later. */
+    public List<Successor> withItsOwnClaim(List<Successor> known) {
+        return identity.recorded
+                ? Successor.merged(
+                        known, Successor.of(id, identity.successors).stream().toList())
+                : known;
+    }
+
     /** Whether one of those has taken over its id at another address. */
     public boolean isReplacedBy(List<Successor> known) {
         return id <= identity.members.size()

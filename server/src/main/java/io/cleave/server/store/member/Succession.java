@@ -75,8 +75,10 @@ final class Succession {
      * one that has started at its id's address and has yet to claim the id.
      */
     private boolean counts(MemberStatus answer) {
-        List<Successor> known = identity.successors();
         boolean isStranger = identity.recordedMembers().isPresent() && !isOfThisStore(answer);
+        // A member without a record learns only from answers that count, so what it knows may be older than their
+        // claims.
+        List<Successor> known = isStranger ? identity.successors() : answer.withItsOwnClaim(identity.successors());
         if (!isStranger && answer.trust() == MemberStatus.Trust.CAUGHT_UP && answer.lacksItsIdIn(known)) {
             return false;
         }
