@@ -116,3 +116,29 @@ Each column is one run of `unasked`'s first two bursts, on an idle machine of 32
 the compilers 1.3 to 1.8 and the bookies' syncs 0.9. The longer linger saved only 0.2 cores over the run, so we didn't build a gap that grows with the CPU in use.
 The worst seconds were those in which the second burst's pieces were split again. So a climbing load now goes to every node that isn't nearly full, and nothing is split while most nodes' loads climb.
 The port had grown from 2.0 cores with the client's shorter gap, which now shrinks only from six appends in a request, and not from two.
+
+## The last runs
+
+Each is one run with all of the above, on an idle machine of 32 cores, and each kept every promise.
+
+| workload | worst second's p99, ms | longest wait, ms |
+| --- | ---: | ---: |
+| `unasked`, whole, as the lab runs it | **10,813** | 14,615 |
+| the same with `conf/one-core.options` and `log.linger=20ms`, which the manual prescribes for one core | **222** | 367 |
+| `extra/starved-owner` | 53 | 94 |
+| `extra/slow-helpers` with relays and no relief: its hot partition | 291 | 367 |
+| `noisy-hosts`, and in brackets 3585f3f just after it | 149 (70) | 481 (1,466) |
+
+**`unasked` can still collapse, and this run was worse than any of 3585f3f's on an idle machine.** Its second split began 1.2 s into the climb, gave one node two children, and took 3.8 s with a pause of 1.6 s. The full cluster then needed 25 s for the backlog.
+Children go to different nodes only while those aren't named slow, and busy nodes of one core probably were. That hasn't been mended.
+The lab gives nodes of one core the options of roomy ones, whose compilers have a low priority. They ran on 1.5 cores and waited for 16, against 0.9 and 2.6 with the prescribed settings. We didn't separate the options from the linger, and left the lab as it is.
+
+In `noisy-hosts` the worst second of the window was worse than the old commit's, since a piece of 8,300 appends a second was divided at a slow spell. Over the whole run it was 326 ms against 1,122.
+`slow-helpers`' longest wait of all was 717 ms, probably that of the paused node's own topics.
+
+## What is left
+
+- `slow-owner` and the ramp's busiest topic haven't been timed. The first needs tunnels, and the only machine that has them was too busy.
+- The CI workloads still run with relief off. Turning it on is one argument in `CiWorkloads`, but they haven't run with it.
+- Relays begin at a fixed rate, and not by measured headroom.
+- At full size, one machine's eight nodes were evicted after a stall of half a second.
