@@ -105,6 +105,24 @@ That build also has one owner to a machine, which had given 1.5 s by itself in a
 **So the walk was not the main cause of the 0.4 s, as we had thought.** That close took 247 ms, of which the lease holder seems to have stood still for 100, since it suspected ten healthy nodes at once. The heirs' commit then took about 180 ms,
 while some forty logs that had copies on the frozen machine were each writing a new ledger to the store. Two other closes in that run took 210 and 97 ms.
 
+### Did pulling make `big-split` worse?
+
+Its 8,978 ms was worse than anything at 3585f3f, so four builds were timed in turn, two at once on the halves of an idle machine. The run was cut to 17 s, which drops the end of a long backlog.
+The worst second here is that of the whole run, also before the operator's split. Every run kept every promise.
+
+| build | worst second, ms | the operator's split, s |
+| --- | --- | --- |
+| 3585f3f | 1,286; 1,581; 3,654; 3,752 | 2.2; 9.4; and two that weren't done within the run |
+| as shipped | 471; 2,310; **4,653; 6,357** | 2.0; 3.3; 4.2; 4.4 |
+| the same, with large busy children from the log again | 1,802; 2,277; 2,834 | 2.7; 6.3; 11.5 |
+| the same, with [more patient pulls](patches/patient-pulls.patch), which also run beside a replay that lags | 1,573; 1,753; 2,343; **4,784; 6,488** | 2.2; 2.8; 2.9; 4.9; 6.7 |
+
+Pulling seems to shorten the split. **The worst second depends more on how the run begins than on the build.** The policy splits the hot partition while its history is written, over two, three or four nodes.
+The four bold runs are all those in which the burst found it on only two, and the policy then began to split both halves at once, half a second into the burst. The other eight runs of those three builds stayed under 2,900 ms.
+3585f3f began so twice, waited three seconds before it split, and had 1,581 and 3,752 ms. The build that replays never began so, so its row proves nothing about that case.
+
+So the present build may be worse there, by splitting two full nodes at once onto nodes whose code is cold. That wasn't isolated. The patient pulls showed no gain and don't ship; one of their runs also evicted a healthy node, after 422 ms of silence.
+
 ## What stands in the way
 
 | target | what the runs show |
@@ -115,8 +133,7 @@ while some forty logs that had copies on the frozen machine were each writing a 
 | `big-split` | Three hand-overs were under way at once on four nodes of one core, two of them to the same node. The pulls of the operator's split went on for 5 s. The node with two served its second child 6.4 s after the cutover, with a pause of 4.3 s. So **writers can still wait while a destination catches up,** probably because it is overloaded itself. |
 | `big-overload` | Going by when the backlog ended, the four cores stored about 245,000 appends a second, and the burst brings 330,000. No hand-over can mend that. |
 
-Three changes might help a full cluster, and none was tried. A replay that falls behind after the cutover could have a pull beside it, which now waits for a replay that has stopped altogether.
-A pull could be given time in proportion to its size before the log is read beside it. And a source could answer all but the sealing pass without waiting for its log.
+Two changes might help a full cluster, and neither was tried. The policy could relieve one full node at a time where they would share destinations. And a source could answer all but the sealing pass without waiting for its log.
 
 Growth with ten times the topics wasn't timed. A failover from a follower took 15 to 36 ms from the heirs' commit to serving with 54,000 topics, and 9 to 20 ms with 500,000.
 
