@@ -112,7 +112,7 @@ The worst second here is that of the whole run, also before the operator's split
 
 | build | worst second, ms | the operator's split, s |
 | --- | --- | --- |
-| 3585f3f | 1,286; 1,581; 3,654; 3,752 | 2.2; 9.4; and two that weren't done within the run |
+| 3585f3f | 1,286; 1,581; 3,654; 3,752 | 2.2; 9.4; and two whose split hadn't begun by the end |
 | as shipped | 471; 2,310; **4,653; 6,357** | 2.0; 3.3; 4.2; 4.4 |
 | the same, with large busy children from the log again | 1,802; 2,277; 2,834 | 2.7; 6.3; 11.5 |
 | the same, with [more patient pulls](patches/patient-pulls.patch), which also run beside a replay that lags | 1,573; 1,753; 2,343; **4,784; 6,488** | 2.2; 2.8; 2.9; 4.9; 6.7 |
@@ -121,7 +121,7 @@ Pulling seems to shorten the split. **The worst second depends more on how the r
 The four bold runs are all those in which the burst found it on only two, and the policy then began to split both halves at once, half a second into the burst. The other eight runs of those three builds stayed under 2,900 ms.
 3585f3f began so twice, waited three seconds before it split, and had 1,581 and 3,752 ms. The build that replays never began so, so its row proves nothing about that case.
 
-So the present build may be worse there, by splitting two full nodes at once onto nodes whose code is cold. That wasn't isolated. The patient pulls showed no gain and don't ship; one of their runs also evicted a healthy node, after 422 ms of silence.
+So the present build may be worse there, by splitting two full nodes at once onto nodes whose code is cold. That wasn't isolated. The patient pulls showed no gain and don't ship; one of their runs also evicted a healthy node, after 422 ms of silence, and they fail `ContinuationTest.aLargeRangeIsNotPulled…`.
 
 ## What stands in the way
 
@@ -133,7 +133,7 @@ So the present build may be worse there, by splitting two full nodes at once ont
 | `big-split` | Three hand-overs were under way at once on four nodes of one core, two of them to the same node. The pulls of the operator's split went on for 5 s. The node with two served its second child 6.4 s after the cutover, with a pause of 4.3 s. So **writers can still wait while a destination catches up,** probably because it is overloaded itself. |
 | `big-overload` | Going by when the backlog ended, the four cores stored about 245,000 appends a second, and the burst brings 330,000. No hand-over can mend that. |
 
-Two changes might help a full cluster, and neither was tried. The policy could relieve one full node at a time where they would share destinations. And a source could answer all but the sealing pass without waiting for its log.
+Two changes might help a full cluster, and neither was tried. The policy could choose destinations by their CPU and not only by their reported load, and relieve one full node at a time where two would share them. And a source could answer all but the sealing pass without waiting for its log.
 
 Growth with ten times the topics wasn't timed. A failover from a follower took 15 to 36 ms from the heirs' commit to serving with 54,000 topics, and 9 to 20 ms with 500,000.
 
