@@ -82,6 +82,7 @@ The machine was needed for the build, so these have no verdict.
 - `lab/promises/run` has finished no real run. Its scenarios were played one by one, with options close to those in `runs.txt`, and the script itself with a stand-in for them.
 - So these lines of `runs.txt` have never ended, and may have faults of their own: both `planted-*`, `clients-memory`, `clients-gateway` and `history-erasure`. **Relief for short memory and erasure from packs are still untested.**
   `clients` and `history` have caught only losses that were planted in their records, and no real one.
+- The round's last commit. Every run is from before [the change in which answers a store member counts](bugs/empty-member-ignores-the-others.md), and before the last changes to packing, relief and moves. Play `members` first.
 - Real S3, ledgers of several parts, a wrong bucket on one node, a fork of a cluster that goes on deleting objects, a backup that isn't the newest, and upgrades with packs.
 - Power cuts, wrong clocks, slow disks, BookKeeper, quotas, groups with several members, the consumer protocol, and commits' own guarantees. Nothing checks that records go at the end of their retention.
 - Relays, spare nodes, and the policy's moves that spread a topic's partitions, which need larger or older clusters. Kubernetes itself.
