@@ -79,6 +79,15 @@ Errands and a carrier's own writes now also wait for the log's linger as appends
 
 The later build's runs were worse. They hadn't worked off the warm-up's backlog when the split came, so their worst second says nothing about the split. Their logs' writes took 3.0 and 3.9 ms against 1.9, which these changes don't touch.
 
+8153392 then alternated with dd0c27e on such a machine, with the traffic cut to 28 s. Each run kept every promise. The targets are still **missed,** but the seconds of delay didn't come again.
+
+| `stock-hot-split` | dd0c27e | 8153392 | target |
+| --- | ---: | ---: | ---: |
+| the writers' worst second, ms | 96, 457, 2,081 | 42, 74, 61 | 30 |
+| the readers', ms | 114, 494, 2,097 | 62, 86, 77 | 100 |
+| the median, ms | 24, 24, 50 | 15, 14, 24 | 10 |
+| the servers' cores | 14.3, 14.2, 11.4 | 15.0, 15.1, 13.4 | |
+
 The third run's stages, over six seconds before its last split, in ms:
 
 | stage | median | p99 |

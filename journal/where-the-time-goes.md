@@ -6,6 +6,48 @@ This file gets a table for the main job at full size before each round of speed 
 
 **The question.** Owners are no longer evened out around a hot piece, and slowness alone makes fewer pieces. Is the worst second under 100 ms with default settings, in runs that alternate with dd0c27e's on the same machines?
 
+The build was 9d316d7, with default settings. The runs followed each other on one set of machines, on 2027-01-10, and each kept every promise. A bare round trip took 3.3 to 3.8 ms, and over 11 to 14 ms a tenth of the time.
+
+| `kestrel.yaml` | limit | first run | dd0c27e | second | third |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| **worst second's p99 in the window, ms** | the target is 100 | **305** | **614** | **76** | **230** |
+| seconds of the window over 100 ms | 0 | 11 | | 0 | 2 |
+| worst second's p99 in the whole run, ms | | 1,229 | 25,559 | 204 | 231 |
+| hot appends: typical, and the mean of the slowest 1%, ms | 7 to 8 | 11 and 351 | | 13 and 95 | 13 and 95 |
+| all appends' typical wait, ms | 7 to 8 | 10 | 20 | 10 | 11 |
+| the longest wait, s | the target is 1 | 7.0 | 25.7 | 1.1 | 1.1 |
+| the split from its command, s | 0.15 | 1.2 | 1.0 | 1.3 | 1.2 |
+| the servers' cores | 19 | 69 | 116 | 68 | 75 |
+| cores that the hosts withheld | | 73 | not measured | 61 | 64 |
+| pieces of the hot range before the operator's split | | 8 | 1 | 3 | 3 |
+| moves | | 543 | 118 | 847 | 1,135 |
+| healthy nodes evicted | 0 | 0 | 10 | 0 | 0 |
+
+**One run of three met the target.** The operator's split was of one piece, since Cleave had divided the range by itself in the warm-up.
+
+| the second run's split; seconds from the command until | half | 90% | the last |
+| --- | ---: | ---: | ---: |
+| the intent is committed, which includes the lab's listing of the partitions | | | 0.94 |
+| the cutover is committed | | | 0.99 |
+| the child is adopted | | | 1.19 |
+| clients have the new ring | 1.2 | 2.6 | 74 |
+| nodes report it, through gossip that the workload delays | 2.9 | 4.3 | 5.4 |
+
+**Up to the 90%.** Of that run's 68 cores, the nodes' threads took 13, bookies 13, the port 13, compilers 8, peers 4 and readers' requests 3. Tunnels and the kernel took 96, disks were waited for on 8, and 283 were idle.
+A typical hot append spent 5.3 of its 13 ms on the network, 5.7 in the log write and its sync, and 1.4 in the owner's queue. That is within twice the limit.
+
+**Why the last were last.** The split's own seconds had a p99 of 55 to 90 ms in all three runs. The seconds over 100 ms came later.
+
+- In the first run, one piece's owner made 2 to 7% of the hot appends late for most of eight seconds, and the piece stayed there for another minute. Another owner did so for two seconds, and its piece was moved. The longest waits came from two slow load machines, after the window.
+- In the third, one owner had nearly all late appends of a single second.
+
+**What is in the way.** Each piece has over 1% of the hot appends, so a stall of 100 ms on any of their machines decides that second, and no move can be so quick. Fewer pieces are fewer such machines.
+What can still be mended is an owner that stays a little slow for seconds. The background moves also need one budget. Most of them filled or evened out nodes in the warm-up, and we haven't found why there were so many.
+
+**`kestrel-four-failures.yaml`** ran between the second and the third. Its `recovery_s` was **19.4**, its longest wait 18.6 s, and `topics_copied_twice` 14,501, so it missed both limits. We haven't looked at which topics those were.
+The frozen machine's nodes were evicted after 0.37 s, their heirs were named after 0.59, and the last partition was adopted after 1.0. The longest wait there was 1.2 s.
+After the restart, nodes had joined 8.6 s after their processes' start, and all partitions were adopted after 13.2.
+
 ## With spare nodes as the default
 
 **The question.** Do the default settings keep the gain, now that the lab splits the busiest piece? And what does the loss of a zone cost among 400 nodes, which has never been run?
