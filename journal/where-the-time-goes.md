@@ -14,7 +14,7 @@ The build was 9d316d7, with default settings. The runs followed each other on on
 | seconds of the window over 100 ms | 0 | 11 | | 0 | 2 |
 | worst second's p99 in the whole run, ms | | 1,229 | 25,559 | 204 | 231 |
 | hot appends: typical, and the mean of the slowest 1%, ms | 7 to 8 | 11 and 351 | | 13 and 95 | 13 and 95 |
-| all appends' typical wait, ms | 7 to 8 | 10 | 20 | 10 | 11 |
+| all appends' typical wait, ms | 7 to 8 | 11 | 20 | 11 | 11 |
 | the longest wait, s | the target is 1 | 7.0 | 25.7 | 1.1 | 1.1 |
 | the split from its command, s | 0.15 | 1.2 | 1.0 | 1.3 | 1.2 |
 | the servers' cores | 19 | 69 | 116 | 68 | 75 |
@@ -38,7 +38,7 @@ A typical hot append spent 5.3 of its 13 ms on the network, 5.7 in the log write
 
 **Why the last were last.** The split's own seconds had a p99 of 55 to 90 ms in all three runs. The seconds over 100 ms came later.
 
-- In the first run, one piece's owner made 2 to 7% of the hot appends late for most of eight seconds, and the piece stayed there for another minute. Another owner did so for two seconds, and its piece was moved. The longest waits came from two slow load machines, after the window.
+- In the first run, one piece's owner made 2 to 7% of the hot appends late for most of eight seconds, and the piece stayed there for another 50 s. Another owner did so for two seconds, and its piece was moved. The longest waits came from two slow load machines, after the window.
 - In the third, one owner had nearly all late appends of a single second.
 
 **What is in the way.** Each piece has over 1% of the hot appends, so a stall of 100 ms on any of their machines decides that second, and no move can be so quick. Fewer pieces are fewer such machines.
