@@ -37,6 +37,8 @@ final class LogReads implements AutoCloseable {
     /** Its key's object, its array's header and its place in the cache. */
     private static final int INDEX_NODE_OVERHEAD_BYTES = 160;
 
+    private static final int GUESSED_RECORD_BYTES = 256;
+
     private final ChainStore chains;
     private final EntryReader singly;
     private final ObjectReader objects;
@@ -91,6 +93,10 @@ final class LogReads implements AutoCloseable {
     }
 
     CompletableFuture<byte[]> record(RecordPosition position) {
+        return record(position, GUESSED_RECORD_BYTES);
+    }
+
+    private CompletableFuture<byte[]> record(RecordPosition position, int expectedBytes) {
         byte[] recent = EntryIds.isPosition(position.at())
                 ? copyFromTail(position.logId(), EntryIds.record(position.entry(), position.at()))
                 : null;
@@ -98,16 +104,17 @@ final class LogReads implements AutoCloseable {
             return CompletableFuture.completedFuture(recent);
         }
         BulkReader reader = bulk;
-        return reader == null ? singly.read(position) : reader.read(position);
+        return reader == null ? singly.read(position) : reader.read(position, expectedBytes);
     }
 
     CompletableFuture<byte[]> archived(RecordPosition position, int expectedBytes) {
-        Optional<Ledger> uploaded = PackTiers.isPack(position.logId()) && EntryIds.isPosition(position.at())
-                ? chains.borrowed().newest(position.logId()).uploaded(position.entry())
-                : Optional.empty();
+        if (!PackTiers.isPack(position.logId()) || !EntryIds.isPosition(position.at())) {
+            return record(position);
+        }
+        Optional<Ledger> uploaded = chains.borrowed().newest(position.logId()).uploaded(position.entry());
         return uploaded.map(ledger -> objects.read(
                         position.logId(), ledger, EntryIds.record(position.entry(), position.at()), expectedBytes))
-                .orElseGet(() -> record(position));
+                .orElseGet(() -> record(position, expectedBytes));
     }
 
     CompletableFuture<byte[]> indexNode(RecordPosition position) {

@@ -1,6 +1,7 @@
 package io.cleave.server.log.builtin.bookie;
 
 import io.cleave.core.Bugs;
+import io.cleave.core.table.PackTiers;
 import io.cleave.server.log.builtin.disk.EntrySpan;
 import io.cleave.server.log.builtin.disk.EntryStore;
 import io.cleave.server.log.builtin.disk.FileLocation;
@@ -10,6 +11,7 @@ import io.cleave.server.log.builtin.wire.Envelope;
 import io.cleave.server.log.builtin.wire.RecordOrder;
 import io.cleave.server.log.builtin.wire.RecordOrder.Delivery;
 import io.cleave.server.log.builtin.wire.RecordOrder.End;
+import io.cleave.server.log.chain.Ledger;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -31,6 +33,9 @@ final class DiskPass implements Runnable {
 
     /** The same, if its blocks would first have to be brought into the page cache, which is neither paced nor done side by side. */
     private static final int DENSE_WHEN_COLD = 16;
+
+    /** The same for a pack. A topic's blocks lie together there, so its reader won't come back for the rest. */
+    private static final int DENSE_IN_PACKS = 2;
 
     private static final int NEAR_BYTES = 1 << 20;
     private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
@@ -132,7 +137,8 @@ final class DiskPass implements Runnable {
     }
 
     private void giveCut(Stop stop, int position, ReadAheadBuffer visit) throws IOException {
-        ByteBuf record = parts.cutter().cut(visit, stop.key(), stop.place(), position);
+        int expectedBytes = isPack(stop.key()) ? order.recordBytes() : 0;
+        ByteBuf record = parts.cutter().cut(visit, stop.key(), stop.place(), position, expectedBytes);
         if (record == null) {
             end = End.LACKING;
             return;
@@ -168,9 +174,7 @@ final class DiskPass implements Runnable {
         if (cachedBytes >= 0) {
             return new Stop(key, after, cachedBytes, null);
         }
-        long worthBytes = (long) (parts.cutter().wasCached(key) ? DENSE : DENSE_WHEN_COLD)
-                * (after - planned)
-                * order.recordBytes();
+        long worthBytes = (long) denseFraction(key) * (after - planned) * order.recordBytes();
         if (parts.cutter().checkedBytes(key) > worthBytes) {
             return new Stop(key, after, EntryStore.LARGE_ENTRY_BYTES, null);
         }
@@ -186,6 +190,17 @@ final class DiskPass implements Runnable {
             span = new EntrySpan(place);
         }
         return new Stop(key, after, Math.max(EntryStore.LARGE_ENTRY_BYTES, place.length()), place);
+    }
+
+    private int denseFraction(EntryKey key) {
+        if (isPack(key)) {
+            return DENSE_IN_PACKS;
+        }
+        return parts.cutter().wasCached(key) ? DENSE : DENSE_WHEN_COLD;
+    }
+
+    private static boolean isPack(EntryKey key) {
+        return Ledger.tier(key.ledgerId()) != PackTiers.NONE;
     }
 
     private @Nullable FileLocation find(EntryKey key) {

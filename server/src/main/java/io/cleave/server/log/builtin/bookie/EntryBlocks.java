@@ -72,6 +72,20 @@ final class EntryBlocks {
         return Objects.requireNonNull(record);
     }
 
+    /**
+     * Fetches with one read the blocks in which a record of about that size lies. If its length is read first and the rest
+     * afterwards, the kernel takes that for a scan, and reads five times as much.
+     */
+    void prepare(ReadAheadBuffer readAhead, int position, int expectedBytes) throws IOException {
+        checkWithin(position, Integer.BYTES);
+        int start = startOf(blockOf(position));
+        int last = (int) Math.min(length() - 1, (long) position + expectedBytes);
+        int size = startOf(blockOf(last) + 1) - start;
+        if (size > Blocks.BYTES && !readAhead.holds(place.file(), place.offset() + start, size)) {
+            readAhead.cache(place.file(), place.offset() + start, size);
+        }
+    }
+
     private synchronized boolean becomesPopular(ReadAheadBuffer visit, int block) {
         if (wasCached() || blocksRead.get(block)) {
             return false;

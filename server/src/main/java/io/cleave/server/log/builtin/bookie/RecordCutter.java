@@ -35,7 +35,7 @@ final class RecordCutter implements RecordSource {
     public Optional<ByteBuf> cut(long ledgerId, long recordId) throws IOException {
         EntryKey key = new EntryKey(ledgerId, EntryIds.entryOf(recordId));
         try (ReadAheadBuffer readAhead = store.beginVisit()) {
-            return Optional.ofNullable(cut(readAhead, key, null, EntryIds.positionOf(recordId)))
+            return Optional.ofNullable(cut(readAhead, key, null, EntryIds.positionOf(recordId), 0))
                     .map(record -> Envelope.stored(ledgerId).wrapFlat(recordId, record));
         }
     }
@@ -44,11 +44,12 @@ final class RecordCutter implements RecordSource {
      * Null if the bookie lacks the entry. The caller releases it, before the thread's next cut.
      *
      * @param known where the entry lies, if the caller has asked the index already
+     * @param expectedBytes about the record's size, or 0 if that is unknown
      */
     @Nullable
-    ByteBuf cut(ReadAheadBuffer readAhead, EntryKey key, @Nullable FileLocation known, int position)
+    ByteBuf cut(ReadAheadBuffer readAhead, EntryKey key, @Nullable FileLocation known, int position, int expectedBytes)
             throws IOException {
-        ByteBuf record = fromBlocks(readAhead, key, checked.getIfPresent(key), position);
+        ByteBuf record = fromBlocks(readAhead, key, checked.getIfPresent(key), position, expectedBytes);
         if (record != null) {
             return record;
         }
@@ -57,7 +58,9 @@ final class RecordCutter implements RecordSource {
         if (place == null) {
             return null;
         }
-        record = place.sums() == null ? null : fromBlocks(readAhead, key, remember(place, place.sums()), position);
+        record = place.sums() == null
+                ? null
+                : fromBlocks(readAhead, key, remember(place, place.sums()), position, expectedBytes);
         return record != null ? record : fromWholeEntry(store.read(readAhead, place), place, position);
     }
 
@@ -94,9 +97,13 @@ final class RecordCutter implements RecordSource {
     }
 
     private @Nullable ByteBuf fromBlocks(
-            ReadAheadBuffer readAhead, EntryKey key, @Nullable EntryBlocks blocks, int position) {
+            ReadAheadBuffer readAhead, EntryKey key, @Nullable EntryBlocks blocks, int position, int expectedBytes) {
+        if (blocks == null) {
+            return null;
+        }
         try {
-            return blocks == null ? null : blocks.readRecord(readAhead, position);
+            blocks.prepare(readAhead, position, expectedBytes);
+            return blocks.readRecord(readAhead, position);
         } catch (IOException damagedOrMoved) {
             checked.invalidate(key);
             return null;

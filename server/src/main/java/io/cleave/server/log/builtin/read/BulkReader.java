@@ -55,9 +55,9 @@ public final class BulkReader {
         return new BulkRead(this, request, sink).start();
     }
 
-    /** Records that are wanted at about the same time share a request. */
-    public CompletableFuture<byte[]> read(RecordPosition position) {
-        return gathered.read(position);
+    /** Records that are wanted at about the same time share a request. The size only steers how the disk is read. */
+    public CompletableFuture<byte[]> read(RecordPosition position, int expectedBytes) {
+        return gathered.read(position, expectedBytes);
     }
 
     /** For a replay. */

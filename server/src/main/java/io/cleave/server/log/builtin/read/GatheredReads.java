@@ -22,12 +22,11 @@ import org.jspecify.annotations.Nullable;
 final class GatheredReads {
     private static final int MAX_UNFINISHED = 100_000;
     private static final int RECORDS_PER_REQUEST = 1024;
-    private static final int GUESSED_RECORD_BYTES = 256;
 
     /** A record that has no good copy takes seconds to fail, and strangers' reads mustn't wait behind it. */
     private static final long STUCK_MILLIS = 1500;
 
-    private record Read(RecordPosition position, CompletableFuture<byte[]> result) {}
+    private record Read(RecordPosition position, int expectedBytes, CompletableFuture<byte[]> result) {}
 
     private final BulkReader reader;
     private final Semaphore room = new Semaphore(MAX_UNFINISHED);
@@ -38,11 +37,11 @@ final class GatheredReads {
         this.reader = reader;
     }
 
-    CompletableFuture<byte[]> read(RecordPosition position) {
+    CompletableFuture<byte[]> read(RecordPosition position, int expectedBytes) {
         if (!room.tryAcquire()) {
             return CompletableFuture.failedFuture(new IOException("too many reads of the log are waiting"));
         }
-        Read read = new Read(position, new CompletableFuture<>());
+        Read read = new Read(position, expectedBytes, new CompletableFuture<>());
         arrived.add(read);
         if (!stepDue.get() && stepDue.compareAndSet(false, true)) {
             reader.loop().execute(this::step);
@@ -88,8 +87,8 @@ final class GatheredReads {
         void start() {
             int count = reads.size();
             List<RecordPosition> positions = reads.stream().map(Read::position).toList();
-            BulkRead bulk = new BulkRead(
-                    reader, new RecordRequest(positions, count, (long) count * GUESSED_RECORD_BYTES), this);
+            long bytes = reads.stream().mapToLong(Read::expectedBytes).sum();
+            BulkRead bulk = new BulkRead(reader, new RecordRequest(positions, count, bytes), this);
             unfinished = bulk;
             var unused = bulk.start().whenComplete(Bugs.guarded((nothing, failure) -> {
                 room.release(count);

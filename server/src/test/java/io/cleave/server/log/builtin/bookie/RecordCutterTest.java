@@ -58,6 +58,28 @@ class RecordCutterTest {
     }
 
     @Test
+    void aRecordOfKnownSizeComesInOneReadThatTakesLittleElse() throws Exception {
+        int size = 40 * RECORD_BYTES;
+        ByteBuffer.wrap(payload).putInt(size, size - Integer.BYTES);
+        try (EntryStore store = open();
+                ReadAheadBuffer visit = store.beginVisit()) {
+            add(store, entry());
+            damage(store, 90);
+            ByteBuf cut = Objects.requireNonNull(
+                    new RecordCutter(store, 1 << 20).cut(visit, new EntryKey(LEDGER, 0), null, size, size + size / 2));
+
+            assertThat(ByteBufUtil.getBytes(cut))
+                    .isEqualTo(Arrays.copyOfRange(payload, size + Integer.BYTES, 2 * size));
+            cut.release();
+            EntryStore.Location entry = store.locate(LEDGER, 0).orElseThrow();
+            assertThat(visit.holds(entry.file(), entry.offset() + size + RECORD_BYTES, size))
+                    .isTrue();
+            assertThat(visit.holds(entry.file(), entry.offset(), 1)).isFalse();
+            assertThat(visit.holds(entry.file(), entry.offset() + 3 * size, 1)).isFalse();
+        }
+    }
+
+    @Test
     void aRebuiltIndexHasTheChecksumsToo() throws Exception {
         try (EntryStore store = open()) {
             add(store, entry());
@@ -110,8 +132,8 @@ class RecordCutterTest {
 
     private static byte[] cut(EntryStore store, int record) throws IOException {
         try (ReadAheadBuffer visit = store.beginVisit()) {
-            ByteBuf cut = Objects.requireNonNull(
-                    new RecordCutter(store, 1 << 20).cut(visit, new EntryKey(LEDGER, 0), null, record * RECORD_BYTES));
+            ByteBuf cut = Objects.requireNonNull(new RecordCutter(store, 1 << 20)
+                    .cut(visit, new EntryKey(LEDGER, 0), null, record * RECORD_BYTES, 0));
             byte[] bytes = ByteBufUtil.getBytes(cut);
             cut.release();
             return bytes;
