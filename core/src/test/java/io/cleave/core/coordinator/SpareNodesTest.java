@@ -107,6 +107,18 @@ class SpareNodesTest {
         assertThat(owners()).hasSize(8);
     }
 
+    @Test
+    void aShortBurstCallsUpNoSpare() {
+        cluster.heatOf = partition -> 100;
+        cluster.run(MINUTE);
+        cluster.heatOf = partition -> 4000;
+        cluster.run(5000);
+        cluster.heatOf = partition -> 100;
+        cluster.run(MINUTE);
+
+        assertThat(owners()).containsExactly(0, 1, 2, 3);
+    }
+
     @ParameterizedTest
     @CsvSource({"32, 4, 32", "48, 6, 36", "100, 50, 50", "120, 5, 35", "400, 20, 60", "400, 50, 50"})
     void aClusterHasAtLeast32OwnersAndOneForEightNodes(int nodes, int machines, int owners) {

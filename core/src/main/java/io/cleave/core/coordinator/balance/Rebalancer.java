@@ -103,7 +103,7 @@ public final class Rebalancer {
             return;
         }
         lookedAt = time.now();
-        Spares spares = new Spares(index, failureDetector, loads.totalRate());
+        Spares spares = new Spares(index, failureDetector, loads.lastingRate());
         sharing = index.table().members().stream()
                 .filter(member ->
                         !failureDetector.isRetiring(member) && failureDetector.writableForMs(member.incarnation()) >= 0)
@@ -231,7 +231,7 @@ public final class Rebalancer {
     }
 
     private MovePlanner planner(Evenness evenness, TableIndex index) {
-        Spares spares = new Spares(index, failureDetector, loads.totalRate());
+        Spares spares = new Spares(index, failureDetector, loads.lastingRate());
         List<Member> fit = index.table().members().stream()
                 .filter(node -> failureDetector.isFit(node.incarnation()) && !failureDetector.isRetiring(node))
                 .filter(node -> !spares.contains(node.id()))

@@ -70,7 +70,7 @@ public final class Placement {
         this.failureDetector = failureDetector;
         this.loads = loads;
         this.index = index;
-        spares = new Spares(index, failureDetector, loads.totalRate());
+        spares = new Spares(index, failureDetector, loads.lastingRate());
         fit = index.table().members().stream()
                 .filter(member -> failureDetector.isFit(member.incarnation()))
                 .toList();

@@ -25,10 +25,10 @@ public final class Spares {
 
     private final Set<Integer> nodes = new HashSet<>();
 
-    /** @param totalRate the whole cluster's appends in a second */
-    public Spares(TableIndex index, FailureDetector failureDetector, double totalRate) {
+    /** @param lastingRate the whole cluster's appends in a second. A burst mustn't count, since an owner never stands by again */
+    public Spares(TableIndex index, FailureDetector failureDetector, double lastingRate) {
         List<Member> members = index.table().members();
-        double least = Math.max(failureDetector.leastOwners, totalRate / MOST_MEAN_RATE);
+        double least = Math.max(failureDetector.leastOwners, lastingRate / MOST_MEAN_RATE);
         if (failureDetector.leastOwners == 0 || members.size() <= least) {
             return;
         }

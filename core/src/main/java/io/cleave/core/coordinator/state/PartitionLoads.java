@@ -53,6 +53,7 @@ public final class PartitionLoads {
     }
 
     public void heard(Heartbeat heartbeat, TableIndex index) {
+        steady.totalRateWas(measuredRate);
         if (!heartbeat.loads().isEmpty() && !index.ownedBy(heartbeat.from()).isEmpty()) {
             heaviest.put(heartbeat.from(), heartbeat.heaviest());
         }
@@ -238,6 +239,11 @@ public final class PartitionLoads {
 
     public double totalRate() {
         return measuredRate;
+    }
+
+    /** As much of {@link #totalRate} as has gone on for a while, so that neither a burst nor heat that has passed counts. */
+    public double lastingRate() {
+        return Math.min(measuredRate, steady.totalRate());
     }
 
     public boolean coversAll(Table table) {

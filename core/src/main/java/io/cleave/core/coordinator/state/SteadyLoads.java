@@ -23,6 +23,11 @@ public final class SteadyLoads {
     /** Added up when they are asked for. */
     private final Map<Incarnation, OfNode> byNode = new HashMap<>();
 
+    /** It starts from nothing, so that a term's first reports count for no longer than they have lasted. */
+    private double totalRate;
+
+    private long totalRateAt;
+
     SteadyLoads(TermClock time) {
         this.time = time;
     }
@@ -37,6 +42,16 @@ public final class SteadyLoads {
             double steady = was.steady() + (load - was.steady()) * passedMs / coveredMs;
             put(partition, new Average(load, steady, coveredMs, time.now()));
         }
+    }
+
+    /** @param rate the whole cluster's, since the last call */
+    void totalRateWas(double rate) {
+        totalRate += (rate - totalRate) * Math.min(1, time.since(totalRateAt) / MEMORY_MS);
+        totalRateAt = time.now();
+    }
+
+    double totalRate() {
+        return totalRate;
     }
 
     /** A new partition takes over the past of the one that it came from, in proportion. */
