@@ -2,6 +2,11 @@
 
 This file gets a table for the main job at full size before each round of speed work, and after each big change. The newest comes first.
 
+## Without the spares that a burst called up
+
+**The question.** Writing the topics' history called up to 28 spares up, which then had to be filled. Do the background moves end without that? And what gives way first in the ramp, in `dense.yaml`, at four times its load, and among a thousand nodes?
+None of those has run on this design, and none fits on one machine.
+
 ## With fewer moves, beside dd0c27e
 
 **The question.** Owners are no longer evened out around a hot piece, and slowness alone makes fewer pieces. Is the worst second under 100 ms with default settings, in runs that alternate with dd0c27e's on the same machines?
