@@ -149,6 +149,25 @@ The 5.0 is probably whole entries being read, which hold other topics' blocks to
 Three more runs with objects shared the machine with each other. Two gave up waiting, one of them for the bucket itself. The third, a family at 200 a second, **put 4.36**, which is about three times what its packs hold, as repeated requests would make it.
 SeaweedFS names its Unix sockets by their ports, so those servers probably reached each other. That wasn't shown, and the runs weren't repeated.
 
+## Reading packs from the disks
+
+The first measurement gave 5.0 bytes read for a byte served, and we guessed that whole entries were being read. Counting by thread showed two other causes.
+
+- **Most of it wasn't the replay's.** A node reads each finished file back once, at about 20 MiB a second, and the packs had just been written. With no reader at all the three nodes read 5 to 53 MB a second. `storage-cost` now leaves that thread out, and the one that looks at ledgers' ages.
+- **The rest was the kernel's.** An archive knows each block's size, but only the object store was told. The bookie took every block for 256 bytes, and so fetched its length and then the rest through the page cache.
+  Linux takes that second read for a scan. On this machine, whose disk reads ahead by up to 8 MiB, 4 KiB and then 48 KiB at the same place read 260 KiB, and 48 KiB at once read 48.
+
+So the size now goes with the read. An entry of which half is wanted is read whole and past the page cache, at the readers' pace. A smaller block takes one read.
+The table has the median and the highest of nine topics' first replays, from one run each on a busy machine, counted in the new way.
+
+| the topic | before | now |
+| --- | ---: | ---: |
+| 13 MB | 1.94 and 3.12 | 1.08 and 1.19 |
+| 530 KB | 2.44 and 8.69 | 1.25 and 1.76 |
+
+The second row still includes the thread for ages. The two rules weren't measured apart, and the speed of a replay wasn't timed.
+A topic of 2 KB takes one to three of the disk's blocks, so 2 to 6 times its size. Only starting each block at a boundary would lower that, and it would undo the packing.
+
 ## Checks
 
 `PackSimulationTest` passed 1,000 new seeds at commit 3585f3f. With all that this page describes it passed 999 of another 1,000, and the last once [a late report of damage](bugs/removed-log-delays-damage-report.md) was mended. `ReclaimSimulationTest` has packing begin and stop under faults, for ordinary topics.
