@@ -80,3 +80,34 @@ This is arithmetic from the runs above. An ordinary node has the same appends, b
 
 So the hot partition comes first. It can't be allowed to grow to that size, and [the policy](automatic-splits.md) has to split it on the way. The control plane isn't near a limit, since it [has run 1,000 nodes](control-plane-at-scale.md).
 No run here had zones. With three, at least two of each entry's copies cross between them, which is over 2 GB a second.
+
+## With relief, and at four times the load
+
+80a350a ran with [one more fix](spare-nodes.md#a-burst-called-spares-up) and default settings, once for each column, on 2027-01-10. Thirty machines of 8 cores had the nodes and the control plane, and 60 of 4 cores made the load.
+`workloads/extra/dense-four-times.yaml` has four times the topics, appends, bytes and readers, and the same 2,500 producers.
+
+| | limit | `dense.yaml` | four times that |
+| --- | ---: | ---: | ---: |
+| appends a second that were due, and taken | | 500,000, all | 2 million, and **1.0 to 1.3 million** in three looks at `cleave top` |
+| worst one-second p99, s | 0.1 | **2.1** | not reported |
+| longest wait, s | 1 | **4.6** | about **130**, at six of the load machines |
+| typical wait | 37 ms, by the bare round trips | 94 to 104 ms | about 44 s, at those six |
+| the operator's split, s | 5 | **5.9**, of which 3.5 before its intent | not reported |
+| largest child's share | 0.35 | **0.57** | not reported |
+| a bare round trip: half and 90%, ms | | 18 and 52 | not reported |
+| Cleave's cores on a server machine, of 8 | | 1.7 | 1.7 |
+| evictions | 0 | 1 | 2 |
+| promises | | all kept, with 52.6 million appends read back | **not checked** |
+
+**The machines' network gives way first, already at the single load.** A bare round trip takes 4 ms beside Kestrel's traffic and 18 ms beside this, and 80 of a typical append's 94 ms were on the way to its owner and its copies. Two fifths of all cores were idle.
+At four times the load, the median server took in 158 MB and sent 116 MB a second, in 31,000 packets. The one thread of its tunnel was then 74% busy, and over 89% in a tenth of the looks. The load needs about twice that.
+
+One owner is no longer the limit, since Cleave divided the hot range within 5 s of the traffic's start. The earlier runs' worst seconds were 3 to 43 s, on other machines. The operator's four-way split was of a small piece, which probably held one busy topic.
+
+These gave way next, at four times the load.
+
+1. **Connections.** With 10,000 producers, nodes reached their 8,704 and refused clients, as the arithmetic above said. That run was ended. With 2,500, 21 of the 30 nodes still refused some, so a late client must hold several. We haven't found which ones.
+2. **Relief doesn't see that the network is full.** It holds back by the CPU in use, which was a fifth. So it made 216 moves at the single load, and at four times that it emptied four machines as slow, while all were. Whether that helped or hurt wasn't measured.
+3. **Two disks filled,** with 22.5 GiB each, near the end.
+
+The larger run has no verdict, because its backlog and read-back outlasted the 100 s for which we let the servers stay. We ran `kestrel-ramp-50.yaml` with too short a stay as well, and [repeated that](where-the-time-goes.md).

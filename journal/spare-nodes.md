@@ -35,6 +35,14 @@ Those are single runs of one build on one calm set of machines. The second also 
 
 On one busy machine, `workloads/extra/quiet-nodes.yaml` took 280 µs for an append without the compilers, and its median was 11.3 ms. With twice the nodes and the load, and one owner in four, it took 190 µs and 4.8 ms. Those are single runs.
 
+## A burst called spares up
+
+Three runs of `kestrel.yaml` made 543 to 1,135 moves, most of them to even the nodes out, and for a while we blamed the hot pieces. But the first ones began 4 s after the ring was dealt, a minute before any traffic, and all went to the second node of a machine.
+The lab was writing the topics' history, which for a moment must have been over 1.5 million appends a second. That asked for two owners on each machine. Between 6 and 28 spares got a partition before the burst ended, and each was then an owner with under half its share, to be filled.
+
+Spares now go by the smaller of the present rate and its average over 20 s, which starts from nothing. A full owner doesn't wait for that, since relief gives pieces to spares by their weight.
+In the next run there were 90 moves, of which 82 emptied one slow machine and three evened nodes out. The servers took 65 cores, against 68 to 75. The machines were calmer too, so only the moves are this change's own gain.
+
 ## What is in the way
 
 **The target of 40 cores is missed.** Of the 62, bookies took 13.5, the port 12.2, the nodes' threads 11.9, compilers 6.3, peers 3.5 and readers' requests 2.7. The other 12 are followers and [350 idle JVMs](idle-node.md).

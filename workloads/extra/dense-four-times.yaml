@@ -8,7 +8,7 @@ traffic:
   rate: 2000000
   warmup: 40s
   duration: 60s
-  producers: 10000
+  producers: 2500
   zipf: 0.9
   sizes: {100: 0.4, 500: 0.5, 2000: 0.0999, 100000: 0.0001}
   new_topics_per_s: 2000
