@@ -587,6 +587,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Under a reclaim age, a topic's first `retention.ms` deleted its older records at once](bugs/first-retention-deletes-at-once.md) | fixed |
 | [A log that began with two zones down needed both of them](bugs/second-zone-forgets-standby.md) | fixed |
 | [After the loss of two zones, a restarted store member waits for the other one](bugs/restarted-member-waits-for-second-zone.md) | open |
+| [A restarted node could end because its own port was in use](bugs/restarted-node-meets-its-own-port.md) | fixed |
 | [If the last zone restarts too, its logs wait for the zone that failed second](bugs/restarted-last-zone-waits.md) | open |
 | [Machines that were all a little late were emptied in turn](bugs/crowded-machines-emptied-in-turn.md) | fixed |
 | [A producer that never retries had its records stored out of order after a cut](bugs/plain-batch-outlasts-eviction.md) | partly fixed |

@@ -265,11 +265,12 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         return authenticator;
     }
 
-    /** It listens in any case, so that an address which can't be used stops the process at once. */
-    public void start(boolean staysOpen) {
-        open();
-        if (!staysOpen) {
-            port.stopListening();
+    /** It takes the address in any case, so that one which can't be used stops the process at once. */
+    public void start(boolean opensNow) {
+        if (opensNow) {
+            open();
+        } else {
+            port.reserve(listenOn);
         }
         // Kafka's table of APIs loads some 500 classes, which the first appends to a restarted node would wait for.
         queryThreads.next().execute(Api::advertised);

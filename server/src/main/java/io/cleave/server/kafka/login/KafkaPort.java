@@ -26,6 +26,10 @@ import io.netty.channel.group.ChannelMatchers;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.GlobalEventExecutor;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -46,6 +50,7 @@ public final class KafkaPort implements AutoCloseable {
     private final IoThreads threads;
     private final Optional<QuietThread> quiet;
     private final ChannelGroup sockets = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+    private final Socket reservation = new Socket();
     private final AtomicInteger connections = new AtomicInteger();
     private final PendingChannels unauthenticated;
     private final IntervalLimiter refusalWarnings = new IntervalLimiter(Duration.ofSeconds(1));
@@ -73,7 +78,21 @@ public final class KafkaPort implements AutoCloseable {
         quiet = budgets.appends().clock().map(clock -> new QuietThread(clock, connections::get));
     }
 
+    /**
+     * Holds the address until it listens, and clients are refused meanwhile. Listening and closing again would be no test of it, since
+     * a selector lets go of a closed socket only in its next turn.
+     */
+    public void reserve(Address address) {
+        try {
+            reservation.setReuseAddress(true);
+            reservation.bind(new InetSocketAddress(address.host(), address.port()));
+        } catch (IOException e) {
+            throw unusable(address, e);
+        }
+    }
+
     public void listen(Address address) {
+        endReservation();
         ChannelFuture bound = new ServerBootstrap()
                 .group(threads)
                 .channel(NioServerSocketChannel.class)
@@ -88,20 +107,26 @@ public final class KafkaPort implements AutoCloseable {
                 .bind(address.host(), address.port())
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
-            throw new IllegalStateException(
-                    "can't listen for clients on " + address + ": " + bound.cause(), bound.cause());
+            throw unusable(address, bound.cause());
         }
         sockets.add(bound.channel());
+    }
+
+    private static IllegalStateException unusable(Address address, Throwable cause) {
+        return new IllegalStateException("can't listen for clients on " + address + ": " + cause, cause);
+    }
+
+    private void endReservation() {
+        try {
+            reservation.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** The connections stay. */
     public void stopAccepting() {
         sockets.close(ChannelMatchers.isServerChannel()).awaitUninterruptibly(2, TimeUnit.SECONDS);
-    }
-
-    /** Closes every connection too. It may listen again afterwards. */
-    public void stopListening() {
-        sockets.close().awaitUninterruptibly(2, TimeUnit.SECONDS);
     }
 
     /** Whether no more than so many connections are in use. If more are, it counts as refusing clients. */
@@ -132,6 +157,7 @@ public final class KafkaPort implements AutoCloseable {
 
     @Override
     public void close() {
+        endReservation();
         quiet.ifPresent(QuietThread::close);
         threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
     }
