@@ -11,7 +11,6 @@ import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Topic;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -59,11 +58,9 @@ public final class ItemMap {
     /** The topics whose partitions are being created or deleted, so that their owner needn't search for them. */
     private final TreeMap<Long, Topic> changing = new TreeMap<>();
 
-    /** The hashes of the objects that may be plain topics. */
-    private long[] unpacked = {};
+    /** The objects that may be plain topics. */
+    private final PackingQueue unpacked = new PackingQueue(pages, this::pack);
 
-    private int unpackedCount;
-    private int leftUnpacked;
     private final ByteWriter scratch = new ByteWriter(0);
 
     /** Null also if the hash holds another kind of item. */
@@ -105,22 +102,8 @@ public final class ItemMap {
         if (item != null) {
             return item;
         }
-        enqueue(page, slot);
+        unpacked.add(page, slot);
         return page.unpack(slot);
-    }
-
-    private void enqueue(ItemPage page, int slot) {
-        if ((page.place(slot) & Place.QUEUED) == 0) {
-            page.setPlace(slot, page.place(slot) | Place.QUEUED);
-            enqueue(page.hash(slot));
-        }
-    }
-
-    private void enqueue(long hash) {
-        if (unpackedCount == unpacked.length) {
-            unpacked = Arrays.copyOf(unpacked, 2 * unpackedCount + 16);
-        }
-        unpacked[unpackedCount++] = hash;
     }
 
     /** Ends a {@linkplain Topic#hold hold}. The topic needn't be here any more. */
@@ -128,32 +111,22 @@ public final class ItemMap {
         topic.release();
         ItemPage page = pages.seek(topic.hash());
         if (pages.slot >= 0 && topic.equals(page.object(pages.slot))) {
-            enqueue(page, pages.slot);
+            unpacked.add(page, pages.slot);
         }
     }
 
     /** Packs the plain topics that are objects. Nobody may be using one, unless it is {@linkplain Topic#pin pinned}. */
     public void packIdle() {
-        packLatest(unpackedCount);
+        unpacked.pack(Long.MAX_VALUE);
     }
 
     /** The same, unless all items count for fewer bytes. Those that it has left so far are then packed a few at a time. */
     public void packIdleAbove(long bytes) {
-        // Names that come and go lengthen the list too.
-        if (heapBytes >= bytes || unpackedCount > bytes / Long.SIZE) {
-            packLatest(Math.min(unpackedCount, Math.max(0, unpackedCount - leftUnpacked) + BACKLOG_PACKED_AT_ONCE));
+        if (heapBytes >= bytes) {
+            unpacked.pack(BACKLOG_PACKED_AT_ONCE);
+        } else {
+            unpacked.putOff();
         }
-        leftUnpacked = unpackedCount;
-    }
-
-    private void packLatest(int count) {
-        for (int i = unpackedCount - count; i < unpackedCount; i++) {
-            ItemPage page = pages.seek(unpacked[i]);
-            if (pages.slot >= 0) {
-                pack(page, pages.slot);
-            }
-        }
-        unpackedCount -= count;
     }
 
     private void pack(ItemPage page, int slot) {
@@ -211,7 +184,7 @@ public final class ItemMap {
             page.setPlace(slot, page.place(slot) & ~Place.UNLISTED);
             pack(page, slot);
         } else if (item instanceof Topic) {
-            enqueue(page, slot);
+            unpacked.add(page, slot);
         }
         splitIfFull(page, slot);
     }
@@ -444,7 +417,7 @@ public final class ItemMap {
         removed.tombstoneBytes = tombstoneBytes(range);
         tombstoneBytes -= removed.tombstoneBytes;
         removed.formatLevel = formatLevel;
-        removed.takeUnpacked(range, this);
+        removed.unpacked.take(range, unpacked);
         indexes.forEach((kind, index) -> {
             removed.indexOf(kind).putAll(within(index, range));
             within(index, range).clear();
@@ -463,24 +436,12 @@ public final class ItemMap {
         pages.take(range, other.pages);
         mayNeedUpkeep |= other.mayNeedUpkeep;
         raiseFormatLevel(other.formatLevel);
-        takeUnpacked(range, other);
+        unpacked.take(range, other.unpacked);
 
         indexes.values().forEach(index -> within(index, range).clear());
         other.indexes.forEach((kind, index) -> indexOf(kind).putAll(within(index, range)));
         within(changing, range).clear();
         changing.putAll(within(other.changing, range));
-    }
-
-    private void takeUnpacked(HashRange range, ItemMap other) {
-        int kept = 0;
-        for (int i = 0; i < other.unpackedCount; i++) {
-            if (range.contains(other.unpacked[i])) {
-                enqueue(other.unpacked[i]);
-            } else {
-                other.unpacked[kept++] = other.unpacked[i];
-            }
-        }
-        other.unpackedCount = kept;
     }
 
     private TreeMap<Long, RingItem> indexOf(ItemKind kind) {

@@ -215,6 +215,25 @@ class PackedTopicsTest {
     }
 
     @Test
+    void topicsThatWereLeftAsObjectsArePackedByWhicheverMapHasThemLater() {
+        IntStream.range(0, 3000).forEach(i -> put("t" + i));
+        map.packIdleAbove(Long.MAX_VALUE);
+        IntStream.range(3000, 3030).forEach(i -> put("t" + i));
+        ItemMap heir = new ItemMap();
+        for (int third : List.of(2, 0)) {
+            heir.paste(HashRange.evenShare(third, 3), map.cutOut(HashRange.evenShare(third, 3)));
+            heir.packIdleAbove(0);
+        }
+        assertThat(objects(heir)).isGreaterThan(1000);
+        assertThat(objects(map)).isGreaterThan(900);
+
+        for (ItemMap each : List.of(heir, map)) {
+            IntStream.range(0, 10).forEach(turn -> each.packIdleAbove(0));
+            assertThat(objects(each)).isZero();
+        }
+    }
+
+    @Test
     void aPackedTopicWithARetentionIsShownToSweepsAndGoesOnCountingItsAges() {
         Topic twin = Topic.created("t");
         long hash = put("t").hash();
