@@ -63,7 +63,9 @@ final class PackingQueue {
     private @Nullable HashRange search(HashRange range, long slots) {
         long left = slots;
         for (ItemPage page : pages.over(range)) {
-            for (int slot = page.firstAtOrAfter(range.first()), end = page.firstAfter(range.last()); slot < end; slot++) {
+            for (int slot = page.firstAtOrAfter(range.first()), end = page.firstAfter(range.last());
+                    slot < end;
+                    slot++) {
                 if (left-- == 0) {
                     return new HashRange(page.hash(slot), range.last());
                 }

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 
 /** One partition, whose owners serve it before they have rewritten it. The simulator's checks judge what each of them has. */
 class ContinuationTest {
+    private static final long LONG_READ = 120 * MS;
     private static final ClusterShape PLAIN = ClusterShape.plain();
     private static final ClusterShape ONE_LARGE_PARTITION =
             new ClusterShape(6, 6, 2, 1, 1500, Duration.ZERO, PLAIN.limits(), PLAIN.patience()).withFollowers();
@@ -84,6 +85,41 @@ class ContinuationTest {
             s.awaitPhase(Phase.DONE);
 
             assertThat(pulls).isEmpty();
+        });
+    }
+
+    @Test
+    void writersDoNotWaitForTheLongReadsOfAFollowerThatLags() {
+        whileItsFollowerLags(s -> {
+            move(s);
+            s.awaitPhase(Phase.DONE);
+
+            assertThat(s.split().timeline().pauseMicros()).isBetween(1L, LONG_READ / 1000);
+        });
+    }
+
+    @Test
+    void aFollowerThatLagsIsUsedAfterAllIfNoPullIsAnswered() {
+        whileItsFollowerLags(s -> {
+            s.wire.drop(packet -> packet.message() instanceof Handover.Chunk);
+            move(s);
+
+            s.cluster.await(
+                    "it is served", () -> partition(s).owner().equals(s.child().destination()), 4 * SECOND);
+            s.awaitPhase(Phase.DONE);
+        });
+    }
+
+    @Test
+    void aFollowerThatLagsMakesUpForASealedPassThatIsNeverAnswered() {
+        whileItsFollowerLags(s -> {
+            move(s);
+            s.runTo(ProtocolStep.CUTOVER);
+            s.wire.drop(packet -> packet.message() instanceof Handover.Chunk);
+            s.awaitPhase(Phase.DONE);
+
+            assertThat(s.table().isLive(s.split().source())).isTrue();
+            assertThat(partition(s).owner()).isEqualTo(s.child().destination());
         });
     }
 
@@ -236,6 +272,15 @@ class ContinuationTest {
 
     private static Partition partition(Scenario s) {
         return s.table().partitions().get(0);
+    }
+
+    private static void whileItsFollowerLags(Consumer<Scenario> script) {
+        whileFollowed(s -> {
+            s.cluster.fakeLogs().readDelay = LONG_READ;
+            s.world.runFor(3 * SECOND);
+            script.accept(s);
+            s.cluster.fakeLogs().readDelay = 0;
+        });
     }
 
     private static void whileFollowed(Consumer<Scenario> script) {

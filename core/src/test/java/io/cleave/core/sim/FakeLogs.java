@@ -60,6 +60,9 @@ final class FakeLogs implements LogLayer, KeptTopic.Readers {
     /** Whether nobody can learn how far a live log is durable, which keeps destinations from following one. */
     boolean hidesLiveEnds;
 
+    /** How much longer than a round trip each answer to a reader takes. */
+    long readDelay;
+
     /** The share of reads of records that take longer than a few short rounds of expiry. */
     double stalledReads;
 
@@ -471,7 +474,7 @@ final class FakeLogs implements LogLayer, KeptTopic.Readers {
     /** A failure may come before or after the work is done. */
     private <T> CompletableFuture<T> remotely(Host host, Executor life, Supplier<T> work) {
         CompletableFuture<T> future = new CompletableFuture<>();
-        world.after(wire.latency(), () -> {
+        world.after(readDelay + wire.latency(), () -> {
             T result = wire.reaches(host.address(), SimulatedNetwork.LOGS) && !fails() ? work.get() : null;
             if (result != null && wire.reaches(SimulatedNetwork.LOGS, host.address()) && !fails()) {
                 world.after(wire.latency(), () -> life.execute(() -> future.complete(result)));

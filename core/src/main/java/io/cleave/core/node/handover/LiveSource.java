@@ -20,10 +20,16 @@ import org.jspecify.annotations.Nullable;
  * already. Otherwise it begins with a {@link SourcePull}, since the log is many times as large as the range.
  * If either is slow, the other runs beside it, so a source that has no time for pulls holds nothing up. An operator's pace is meant to
  * spare the source, so it rules pulls out. The coordinator's own moves pull at their pace.
+ *
+ * <p>A replay that only just keeps level with its log would pause writers for two of its long reads. Pulls bring just this range's
+ * changes, so they get their chance before such a replay counts.
  */
 final class LiveSource {
     private static final long STALLED_AFTER_NANOS = Duration.ofMillis(250).toNanos();
     private static final long SLOW_AFTER_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /** A follower that is merely behind has caught up by then. */
+    private static final long LAGGING_AFTER_NANOS = Duration.ofMillis(500).toNanos();
 
     /** A pull that keeps this pace would outrun any replay from nothing. */
     private static final long NANOS_PER_PULLED_TOPIC = Duration.ofSeconds(1).toNanos() / 50_000;
@@ -51,6 +57,7 @@ final class LiveSource {
     private boolean wasWaiting;
     private long movedAtNanos;
     private long caughtUpAtNanos;
+    private long lagsSinceNanos;
     private long wakeAtNanos;
 
     LiveSource(Intake.Shared shared, Incarnation source, long partition, HashRange range) {
@@ -59,6 +66,7 @@ final class LiveSource {
         chunkTopics = 2 * shared.settings().chunkTopics();
         movedAtNanos = now();
         caughtUpAtNanos = now();
+        lagsSinceNanos = now();
     }
 
     /** A step before cutover. */
@@ -118,6 +126,10 @@ final class LiveSource {
             beginLog();
             beginPull();
         }
+        lagsSinceNanos = isHeldByLag() ? lagsSinceNanos : now;
+        if (log != null && !mayPullsOutrunLag(need, now)) {
+            log.bearLag();
+        }
         wakeAtNanos = log == null ? Long.MAX_VALUE : log.step(need, maySeal);
         if (log != null && log.isCaughtUp() && !log.isWaiting()) {
             dropPull();
@@ -152,10 +164,23 @@ final class LiveSource {
             return Math.min(
                     movedAtNanos + STALLED_AFTER_NANOS, caughtUpAtNanos + patience + topics() * NANOS_PER_PULLED_TOPIC);
         }
-        // Whatever slows a log usually slows its writer too, whom pulls of a large range would only slow further.
+        if (isHeldByLag()) {
+            return lagsSinceNanos + LAGGING_AFTER_NANOS;
+        }
+        // Whatever stalls a log usually slows its writer too, whom pulls of a large range would only slow further.
         return isLarge(plannedTopics)
                 ? movedAtNanos + SLOW_AFTER_NANOS
                 : Math.min(movedAtNanos + STALLED_AFTER_NANOS, caughtUpAtNanos + SLOW_AFTER_NANOS);
+    }
+
+    private boolean isHeldByLag() {
+        return log != null && log.isHeldByLag();
+    }
+
+    private boolean mayPullsOutrunLag(Need need, long now) {
+        return pull == null
+                ? mayPull && need != Need.NOW
+                : now < lagsSinceNanos + SLOW_AFTER_NANOS + pull.topics() * NANOS_PER_PULLED_TOPIC;
     }
 
     private boolean isLarge(long topics) {

@@ -37,6 +37,8 @@ final class SourceLog implements Supply {
     private long lackingBytes;
     private boolean isCaughtUp;
     private boolean readsAreQuick;
+    private boolean lags;
+    private boolean bearsLag;
     private boolean hasReadForSeal;
     private boolean hasAskedForSeal;
 
@@ -78,7 +80,8 @@ final class SourceLog implements Supply {
             topics = replay.topicCount(link.range);
         }
         lackingBytes = replay == null ? lackingBytes : replayCache.lackingBytes(replay, link.range);
-        isCaughtUp = followed.isCaughtUp() && lackingBytes == 0;
+        lags = followed.lags();
+        isCaughtUp = followed.isCaughtUp() && lackingBytes == 0 && (bearsLag || !lags);
         readsAreQuick = followed.isQuick();
         bytesReplayed = followed.bytes();
         return followed.wakeAtNanos();
@@ -128,6 +131,16 @@ final class SourceLog implements Supply {
     /** Whether it lacks only the end of the source's log, which a fence fixes as well as a seal does. */
     boolean awaitsSeal() {
         return hasAskedForSeal && sealedAt == 0;
+    }
+
+    /** Whether long reads keep it from counting as caught up. */
+    boolean isHeldByLag() {
+        return lags && !bearsLag;
+    }
+
+    /** From now on it may count as caught up although its reads are long, since there is no better way. */
+    void bearLag() {
+        bearsLag = true;
     }
 
     long lackingBytes() {

@@ -52,6 +52,11 @@ final class Pursuit {
         return lastTookNanos < QUICK_NANOS / 2;
     }
 
+    /** Whether the last read succeeded, but took longer than writers should wait after a seal. */
+    boolean lags() {
+        return !hasFailed && lastTookNanos >= BEARABLE_NANOS && lastTookNanos != Long.MAX_VALUE;
+    }
+
     boolean isInTouch(long nowNanos) {
         return nowNanos - succeededAtNanos < OUT_OF_TOUCH_NANOS;
     }

@@ -60,10 +60,11 @@ public final class ReplayCache {
      * @param replay null while it is being read
      * @param bytes how much has been replayed
      * @param isQuick whether the last read took only a moment
+     * @param lags whether it took so long that the one after a seal would hold writers up
      * @param wakeAtNanos when to ask again, unless a read ends
      */
     public record Followed(
-            @Nullable Replay replay, long bytes, boolean isCaughtUp, boolean isQuick, long wakeAtNanos) {}
+            @Nullable Replay replay, long bytes, boolean isCaughtUp, boolean isQuick, boolean lags, long wakeAtNanos) {}
 
     private final NodeEnvironment environment;
     private final Supplier<List<HashRange>> incoming;
@@ -247,6 +248,7 @@ public final class ReplayCache {
                 archive.replay.bytes(),
                 archive.pursuit.isCaughtUp(now),
                 archive.pursuit.isQuick(),
+                archive.pursuit.lags(),
                 archive.reading ? Long.MAX_VALUE : dueAt);
     }
 
