@@ -4,6 +4,7 @@ import io.cleave.common.Tags;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.Route;
+import io.cleave.core.table.Child;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
 import java.util.List;
@@ -59,7 +60,10 @@ public final class DestinationHints {
         ByteWriter nodes = new ByteWriter(0);
         for (Split split : table.openSplits()) {
             if (split.source().node() == self) {
-                split.moving().forEach(child -> nodes.int32(child.destination().node()));
+                // Every thread of the port would stop to link a lambda, just as the first split begins.
+                for (Child child : split.moving()) {
+                    nodes.int32(child.destination().node());
+                }
             }
         }
         return nodes.size() == 0 ? List.of() : List.of(new RawTaggedField(Tags.DESTINATIONS, nodes.toBytes()));
