@@ -10,7 +10,7 @@ the rejected designs that they held are gone.
 | --- | --- |
 | the split | [the hand-over](hand-over.md), [the same under overload](overloaded-hand-over.md), [serving before rewriting](serve-before-rewriting.md), [relays](relays.md), [passing appends on after a move](passing-appends-on.md), [a hot owner that falls behind](slow-owner.md), [naming and going round slow machines](slow-machines.md), [slow syncs](slow-syncs.md), [keeping no standing queue](standing-queues.md), [shedding load by waits](shedding-load.md), [a hop less for hot appends](hop-less.md), [choosing the cut](choosing-the-cut.md), [the measure of load](measure-of-load.md), [keeping nodes even](even-nodes.md), [a dense cluster](dense.md), [the hash of a name](name-hash.md), [fencing and intent records](fencing-and-intent-records.md), [spreading the table](gossip.md), [memory for peers](peer-memory.md), [an idle node](idle-node.md), [real networks](real-networks.md), [splitting unasked](automatic-splits.md) |
 | the log | [its engine](engine.md), [bounding what is logged](bounding-what-is-logged.md), [stock BookKeeper as a second one](stock-bookkeeper.md), [a bookie's files](bookie-files.md), [reading single blocks](reading-blocks.md), [the page cache](page-cache.md), [write amplification](write-amplification.md), [one log a node](one-log-a-node.md), [its layout](log-layout.md), [batching](batching.md), [the append path](append-path.md), [what an append costs the servers](cost-of-an-append.md), [quiet nodes](quiet-nodes.md), [a lean path for Produce](lean-produce.md), [one node on a whole machine](whole-machine.md), [many readers of the same topics](fan-out.md), [spare nodes](spare-nodes.md) |
-| failures | [noticing them](failure-detection.md), [home nodes for clients that moves confuse](home-nodes.md), [shortening a failover](failover.md), [a failover in half a second](quick-failover.md), [shorter hand-overs](shorter-hand-overs.md), [a follower for a busy log](log-follower.md), [silent machines](silent-machines.md), [two machines at once](two-machines.md), [zones](zones.md), [unexplained runs](unexplained-runs.md), [closing logs without an evicted disk](standby-copies.md), [working over full links](full-links.md), [what the fixes cost](cost-of-correctness.md), [promises that had been narrowed](narrowed-promises.md), [a full restart](full-restart.md), [a control plane for 1,000 nodes](control-plane-at-scale.md), [an interrupted close](interrupted-close.md), [how many topics a node may hold](topic-limit.md), [stopping without one](rolling-restarts.md), [exiting when a thread fails](fail-stop.md) |
+| failures | [noticing them](failure-detection.md), [home nodes for clients that moves confuse](home-nodes.md), [shortening a failover](failover.md), [a failover in half a second](quick-failover.md), [shorter hand-overs](shorter-hand-overs.md), [two regressions of the hand-over](hand-over-regressions.md), [a follower for a busy log](log-follower.md), [silent machines](silent-machines.md), [two machines at once](two-machines.md), [zones](zones.md), [unexplained runs](unexplained-runs.md), [closing logs without an evicted disk](standby-copies.md), [working over full links](full-links.md), [what the fixes cost](cost-of-correctness.md), [promises that had been narrowed](narrowed-promises.md), [a full restart](full-restart.md), [a control plane for 1,000 nodes](control-plane-at-scale.md), [an interrupted close](interrupted-close.md), [how many topics a node may hold](topic-limit.md), [stopping without one](rolling-restarts.md), [exiting when a thread fails](fail-stop.md) |
 | bad disks | [bookies](distrusting-bookies.md), [what a loss leaves](what-a-loss-leaves.md), [store members](store-disks.md), [a clean restart while a zone is down](clean-restarts.md), [a store that goes back](store-rollback.md), [refusing a stock ZooKeeper](own-members-only.md), [witnesses of a loss](witnesses-of-a-loss.md), [noticing a lost one](store-member-health.md), [reused addresses and missing volumes](identity.md), [repair](repair.md), [its pace](repair-pace.md), [filling a new disk](evening-disks.md), [overload and new ledgers](roll-storms.md), [knowing that a copy is whole](whole-copies.md), [torn writes](torn-writes.md) |
 | forgetting | [retention](retention.md), [who may change it](changing-retention.md), [rounds of expiry](rounds.md), [a family's settings](family-settings.md), [packing old records](packing.md), [an object store](object-store.md), [holding records for backups](holding-for-backups.md), [deliveries of records that have gone](deliveries-and-gone-records.md), [polling the owners](polling-owners.md), [full disks](full-disks.md), [long chains](long-chains.md), [sharing the chains out](sharing-chains.md), [deleting topics](deleting-topics.md), [ordering late requests at the owner](ordering-at-the-owner.md), [requests after a pause](requests-after-a-pause.md), [topic settings](topic-settings.md), [archives and compaction](archives.md), [producers](producers.md) |
 | operating | [status, alerts and a quiet start](monitoring.md), [the console and the commands](console-and-commands.md) |

@@ -108,7 +108,7 @@ A model that wrote none of these read the tests that changed between f905b61 and
 | `TableAudit` | It lets the policy pass a settled parent on in mid-split without a closed log, as a cutover may. The check for two accepting owners is untouched. |
 | `LogAudit`, `HealthRule`, `DiskOperator` | An uploaded ledger counts as whole, which `UploadRule` checks instead. A pack may expire at any age, but only through a round. Ordinary logs have their old rules. |
 | `PackCostTest` | Slightly narrower: it counts a pack's archive records, uncompressed, where it counted all its bytes. |
-| `CopyPaceTest`, deleted | Its class is gone. An operator's pace is checked by `ContinuationTest`. Nothing replaces the gentle pull from a busy source: a large, busy child is read from the log instead. |
+| `CopyPaceTest`, deleted | Its class is gone. An operator's pace is checked by `ContinuationTest`. Nothing replaced the gentle pull from a busy source at first. `GentleCopyTest` now checks the shared pace and the size of pulls. |
 | `LeaderChangesTest`, deleted | Its class is gone. `PassingSimulationTest` and `ConstantMovesIT` check the order itself, and `NewLeadersTest` the case in which a former owner still refuses. |
 | `ci/consumer-group.yaml`, `ci/transactions.yaml`, `ci/stock-clients.yaml` | No easier. The faults are the same, the traffic is 30 s, and the floors grew with it: 100 commits in 14 s became 215, and 700 transactions in 12 s became 1,670. |
 | `ci/store-pause.yaml` | Its traffic could end before its last fault was due, which fails the run for no bug. This reader lengthened it from 14 to 30 s, with the same faults and expectations, and another found it as strict. |
