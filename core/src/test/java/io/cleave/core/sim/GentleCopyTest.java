@@ -12,10 +12,8 @@ import io.cleave.core.table.Policy;
 import io.cleave.core.table.Split;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,7 +31,7 @@ class GentleCopyTest {
 
     /** What the source is asked and answers from now on. */
     private static final class Pulls {
-        private final Map<Long, Handover.Pull> byId = new HashMap<>();
+        private final Set<Long> ofFirstPasses = new HashSet<>();
         private final Set<Long> unanswered = new HashSet<>();
         final List<Integer> chunkSizes = new ArrayList<>();
         int topicsOfFirstPasses;
@@ -42,13 +40,15 @@ class GentleCopyTest {
         Pulls(Scenario s) {
             s.wire.tap(packet -> {
                 if (packet.message() instanceof Handover.Pull pull && pull.limit() > 0) {
-                    byId.put(pull.id(), pull);
+                    if (pull.since() == 0) {
+                        ofFirstPasses.add(pull.id());
+                    }
                     unanswered.add(pull.id());
                     mostAtOnce = Math.max(mostAtOnce, unanswered.size());
                 } else if (packet.message() instanceof Handover.Chunk chunk) {
                     unanswered.remove(chunk.id());
                     chunkSizes.add(chunk.count());
-                    topicsOfFirstPasses += byId.get(chunk.id()).since() == 0 ? chunk.count() : 0;
+                    topicsOfFirstPasses += ofFirstPasses.contains(chunk.id()) ? chunk.count() : 0;
                 }
             });
         }
