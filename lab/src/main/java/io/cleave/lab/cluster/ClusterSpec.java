@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param zones machines, store members and coordinators are each dealt over them in turn; 0 is none
  * @param storeMembers how many run as processes of their own; with 0, every founding node is a member
  * @param coordinators how many run as processes of their own; with 0, every node is a candidate
+ * @param coresPerNode how many each node will be held to; 0 is all of the machine's
  * @param settings given to every process, over the lab's own choices
  * @param keys null for a cluster without security
  */
@@ -28,6 +29,7 @@ public record ClusterSpec(
         int storeMembers,
         int coordinators,
         int partitions,
+        int coresPerNode,
         Map<Setting, String> settings,
         @Nullable KeyFolder keys) {
 
@@ -36,7 +38,7 @@ public record ClusterSpec(
      * a machine on which any node may be slow, and most say themselves where partitions go.
      */
     public static ClusterSpec ofNodes(int nodes) {
-        return new ClusterSpec(nodes, 3, 0, 3, 1, 16, Map.of(), null).withRelief(false);
+        return new ClusterSpec(nodes, 3, 0, 3, 1, 16, 0, Map.of(), null).withRelief(false);
     }
 
     /** The layout of docs/operating/deploying.md: three processes, each a node, a coordinator and a store member. */
@@ -52,6 +54,7 @@ public record ClusterSpec(
                         cluster.storeMembers(),
                         cluster.coordinators(),
                         cluster.partitions(),
+                        cluster.coresPerNode(),
                         Map.of(),
                         null)
                 .with(Setting.LEASE, cluster.lease().toMillis() + "ms")
@@ -63,27 +66,29 @@ public record ClusterSpec(
         Map<Setting, String> others = new HashMap<>(settings);
         others.compute(Setting.RELIEF_ABOVE, (setting, was) -> on ? null : "0");
         return new ClusterSpec(
-                nodes, machines, zones, storeMembers, coordinators, partitions, Map.copyOf(others), keys);
+                nodes, machines, zones, storeMembers, coordinators, partitions, coresPerNode, Map.copyOf(others), keys);
     }
 
     public ClusterSpec withMachines(int count) {
-        return new ClusterSpec(nodes, count, zones, storeMembers, coordinators, partitions, settings, keys);
+        return new ClusterSpec(
+                nodes, count, zones, storeMembers, coordinators, partitions, coresPerNode, settings, keys);
     }
 
     public ClusterSpec withZones(int count) {
-        return new ClusterSpec(nodes, machines, count, storeMembers, coordinators, partitions, settings, keys);
+        return new ClusterSpec(
+                nodes, machines, count, storeMembers, coordinators, partitions, coresPerNode, settings, keys);
     }
 
     public ClusterSpec withStoreMembers(int count) {
-        return new ClusterSpec(nodes, machines, zones, count, coordinators, partitions, settings, keys);
+        return new ClusterSpec(nodes, machines, zones, count, coordinators, partitions, coresPerNode, settings, keys);
     }
 
     public ClusterSpec withCoordinators(int count) {
-        return new ClusterSpec(nodes, machines, zones, storeMembers, count, partitions, settings, keys);
+        return new ClusterSpec(nodes, machines, zones, storeMembers, count, partitions, coresPerNode, settings, keys);
     }
 
     public ClusterSpec withPartitions(int count) {
-        return new ClusterSpec(nodes, machines, zones, storeMembers, coordinators, count, settings, keys);
+        return new ClusterSpec(nodes, machines, zones, storeMembers, coordinators, count, coresPerNode, settings, keys);
     }
 
     /** With the BookKeeper engine the lab also runs bookies and auto-recovery, unless the settings name a cluster of those. */
@@ -106,6 +111,7 @@ public record ClusterSpec(
                 storeMembers,
                 coordinators,
                 partitions,
+                coresPerNode,
                 settings,
                 kept.exists() ? kept : kept.create());
     }
@@ -118,12 +124,14 @@ public record ClusterSpec(
         } catch (ConfigException e) {
             throw new LabException(String.valueOf(e.getMessage()));
         }
-        return new ClusterSpec(nodes, machines, zones, storeMembers, coordinators, partitions, Map.copyOf(more), keys);
+        return new ClusterSpec(
+                nodes, machines, zones, storeMembers, coordinators, partitions, coresPerNode, Map.copyOf(more), keys);
     }
 
     public ClusterSpec with(Setting setting, String value) {
         Map<Setting, String> more = new HashMap<>(settings);
         more.put(setting, value);
-        return new ClusterSpec(nodes, machines, zones, storeMembers, coordinators, partitions, Map.copyOf(more), keys);
+        return new ClusterSpec(
+                nodes, machines, zones, storeMembers, coordinators, partitions, coresPerNode, Map.copyOf(more), keys);
     }
 }

@@ -68,8 +68,8 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public static LocalCluster start(Path folder, ClusterSpec spec, Hosts hosts, JvmOptions jvmOptions) {
-        LocalCluster cluster =
-                new LocalCluster(folder, spec, hosts, Sizing.ofThisMachine(spec.nodes()), true, jvmOptions);
+        LocalCluster cluster = new LocalCluster(
+                folder, spec, hosts, Sizing.ofThisMachine(spec.nodes(), spec.coresPerNode()), true, jvmOptions);
         Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "lab-clean-up"));
         try {
             cluster.processes.forEach(ServerProcess::start);

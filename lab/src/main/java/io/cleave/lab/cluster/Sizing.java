@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
  * fewer, they are tuned to be small and to write less often. A fleet's small machines lie in between.
  * CLEAVE_SERVER_OPTS adds JVM options to every process, CLEAVE_NODE_OPTS to nodes only, and CLEAVE_GATEWAY_OPTS to gateways.
  */
-record Sizing(int nodes, int cores, boolean inFleet, int hosts) {
+record Sizing(int nodes, int cores, boolean inFleet, int hosts, int coresPerNode) {
     private static final String COMMON = "-XX:+ExitOnOutOfMemoryError -XX:-UsePerfData -Djava.net.preferIPv4Stack=true";
 
     /** The release's {@code jvm.options}, which gives the reasons. */
@@ -29,6 +29,9 @@ record Sizing(int nodes, int cores, boolean inFleet, int hosts) {
 
     /** A fleet's machine with about a core for each node. */
     private static final String SNUG_NODE = SHIPPED + " " + shippedOptions("one-core.options");
+
+    /** What the launcher and the JVM choose on a machine of one core. The lab confines a node only after it has started. */
+    private static final String ONE_CORE_NODE = SNUG_NODE + " -XX:ActiveProcessorCount=1";
 
     /** The caps are high and cost nothing until used: one of these nodes will own the hot partition. */
     private static final String SMALL =
@@ -40,11 +43,16 @@ record Sizing(int nodes, int cores, boolean inFleet, int hosts) {
             "-XX:+UseSerialGC -Xms128m -Xmn32m -Xmx2g -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=4";
 
     static Sizing ofThisMachine(int nodes) {
-        return new Sizing(nodes, Runtime.getRuntime().availableProcessors(), false, 1);
+        return ofThisMachine(nodes, 0);
+    }
+
+    /** @param coresPerNode how many each node will be held to; 0 is all */
+    static Sizing ofThisMachine(int nodes, int coresPerNode) {
+        return new Sizing(nodes, Runtime.getRuntime().availableProcessors(), false, 1, coresPerNode);
     }
 
     static Sizing ofThisPart(int nodes, int hosts) {
-        return new Sizing(nodes, Runtime.getRuntime().availableProcessors(), true, hosts);
+        return new Sizing(nodes, Runtime.getRuntime().availableProcessors(), true, hosts, 0);
     }
 
     private boolean isCrowded() {
@@ -82,7 +90,7 @@ record Sizing(int nodes, int cores, boolean inFleet, int hosts) {
     }
 
     List<String> jvmOptions(boolean node) {
-        String own = node ? (isCrowded() ? SMALL : isSnug() ? SNUG_NODE : ROOMY_NODE) : CONTROL;
+        String own = !node ? CONTROL : coresPerNode == 1 && !isCrowded() ? ONE_CORE_NODE : unconfinedOptions();
         String extra = variable("CLEAVE_SERVER_OPTS") + " " + (node ? variable("CLEAVE_NODE_OPTS") : "");
         if (extra.matches(".*-XX:\\+Use\\w+GC.*")) {
             own = own.replaceAll("-XX:\\+Use\\w+GC", "");
@@ -90,9 +98,13 @@ record Sizing(int nodes, int cores, boolean inFleet, int hosts) {
         return List.of(String.join(" ", COMMON, own, extra).strip().split("\\s+"));
     }
 
+    private String unconfinedOptions() {
+        return isCrowded() ? SMALL : isSnug() ? SNUG_NODE : ROOMY_NODE;
+    }
+
     /** A stock bookie is on every append's path, so it gets what a node gets, and the access that its own scripts give it. */
     List<String> bookieOptions() {
-        String own = isCrowded() ? SMALL : isSnug() ? SNUG_NODE : ROOMY_NODE;
+        String own = unconfinedOptions();
         String access = "--add-opens=java.base/java.io=ALL-UNNAMED --add-opens=java.base/java.nio=ALL-UNNAMED"
                 + " --add-opens=java.base/java.util.zip=ALL-UNNAMED -Dio.netty.tryReflectionSetAccessible=true";
         return List.of(String.join(" ", COMMON, own, access, variable("CLEAVE_BOOKIE_OPTS"))

@@ -302,6 +302,7 @@ final class LoadShedder {
                         ? 0
                         : placement.lightestFirst().stream()
                                 .filter(node -> node.id() != trouble.owner().id()
+                                        && placement.isWorthAChild(node)
                                         && (placement.weightOf(node) < loadOf(partition) / 2
                                                 || (trouble.isClimbing() && troubles.hasCpuToSpare(node))))
                                 .count();

@@ -174,10 +174,17 @@ public final class Placement {
         return destination(source, siblings, weight, bytes, member -> true);
     }
 
-    /** The same, for a load that may still grow, so that its weight says little. No node gets two children while a quick one has none. */
+    /** The same, for a load that may still grow, so that its weight says little. No node gets two children while another is worth one. */
     public Optional<Member> destinationApart(Member source, List<Member> siblings, double weight, long bytes) {
         return destination(source, siblings, weight, bytes, member -> !siblings.contains(member) && !isSlow(member))
+                .or(() -> destination(
+                        source, siblings, weight, bytes, member -> !siblings.contains(member) && isWorthAChild(member)))
                 .or(() -> destination(source, siblings, weight, bytes));
+    }
+
+    /** A node that has only just turned slow may be busy with the copies of the very log that is to be split. */
+    public boolean isWorthAChild(Member member) {
+        return !isSlow(member) || recordOf(member) < UNSTEADY_FROM;
     }
 
     private Optional<Member> destination(
