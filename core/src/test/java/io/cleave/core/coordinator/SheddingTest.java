@@ -196,6 +196,26 @@ class SheddingTest {
                 .doesNotHaveDuplicates();
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 8", "20000, 6"})
+    void noNodeGetsTwoPiecesOfASoaringLoadThoughSomeAreSlow(int slowForMs, int ways) {
+        cluster = new NoisyCluster(9, 9);
+        cluster.rateOfEachNode = 100;
+        cluster.hotRate = 7500;
+        cluster.run(35_000);
+        Arrays.fill(cluster.stolenCores, 6, 9, 3);
+        cluster.run(slowForMs);
+        for (int step = 0; step < 30 && cluster.hotPartitions().size() == 1; step++) {
+            cluster.hotRate += 7000;
+            cluster.run(100);
+        }
+
+        assertThat(cluster.hotPartitions())
+                .extracting(Partition::owner)
+                .hasSize(ways)
+                .doesNotHaveDuplicates();
+    }
+
     @Test
     void whatItHasSplitIsMergedOnceItHasCooledAndAnOperatorsSplitIsNot() {
         int partitions = cluster.stage.table.partitions().size();

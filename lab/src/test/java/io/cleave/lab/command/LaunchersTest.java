@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs copies of the two scripts, with a {@code java} that prints its environment. */
@@ -32,6 +33,38 @@ class LaunchersTest {
 
         assertThat(environment.lines().filter(line -> line.matches("(LC_ALL|LC_CTYPE|LC_MESSAGES|LANGUAGE)=.*")))
                 .containsExactlyInAnyOrder("LC_MESSAGES=C", "LC_CTYPE=C.UTF-8");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1, server, '', true",
+        "1, server, -Dx=y, true",
+        "2, server, '', false",
+        "1, gateway, '', false",
+        "1, server, -Xmx600m, false",
+        "1, server, -XX:+UseZGC, false"
+    })
+    void aServerWithOneCoreGetsTheOptionsForThatUnlessItHasChosenOthers(
+            int cores, String command, String own, boolean expected) throws Exception {
+        Path launcher = write("bin/cleave", Files.readString(Path.of("../release/cleave")));
+        write("conf/one-core.options", "");
+        write("lib/class-path", "");
+        write("bin/java", "#!/bin/sh\necho \"$@\"\n");
+        write("bin/nproc", "#!/bin/sh\necho " + cores + "\n");
+        ProcessBuilder builder = new ProcessBuilder(launcher.toString(), command).redirectErrorStream(true);
+        builder.environment()
+                .putAll(Map.of(
+                        "JAVA_HOME",
+                        folder.toString(),
+                        "CLEAVE_JAVA_OPTS",
+                        own,
+                        "PATH",
+                        folder.resolve("bin") + ":" + System.getenv("PATH")));
+
+        String options = new String(builder.start().getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+
+        assertThat(options).contains("conf/jvm.options");
+        assertThat(options.contains("conf/one-core.options")).isEqualTo(expected);
     }
 
     private Path write(String name, String text) throws IOException {
