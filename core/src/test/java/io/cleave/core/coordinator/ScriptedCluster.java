@@ -116,6 +116,7 @@ final class ScriptedCluster implements Clock {
     final List<Commit> commits = new ArrayList<>();
     final Map<Long, Double> heat = new HashMap<>();
     ToDoubleFunction<Partition> heatOf = partition -> heat.getOrDefault(partition.id(), 0.0);
+    ToDoubleFunction<Partition> readsOf = partition -> 0;
     final Map<Long, NamedLoad> busiestTopics = new HashMap<>();
     /** By partition: how many times the usual topics it has. */
     final Map<Long, Long> growth = new HashMap<>();
@@ -390,7 +391,7 @@ final class ScriptedCluster implements Clock {
                                 0,
                                 PARTITION_BYTES * growth.getOrDefault(partition.id(), 1L),
                                 Load.ofAppends(heatOf.applyAsDouble(partition))
-                                        .plus(new Load(0, 0, bytesInEach, 0, 0, 0)),
+                                        .plus(new Load(0, 0, bytesInEach, 0, readsOf.applyAsDouble(partition), 0)),
                                 busiestTopics.getOrDefault(partition.id(), NamedLoad.NONE)))
                         .toList(),
                 Heaviest.NOBODY,

@@ -216,6 +216,18 @@ class SheddingTest {
                 .doesNotHaveDuplicates();
     }
 
+    @ParameterizedTest
+    @CsvSource({"65000, 9000", "80000, 0"})
+    void whatReadersFillIsDividedOnlyOnceThatHasLastedOrItsWritersAreBehind(int rate, int wholeForMs) {
+        cluster.stage.readsOf = partition -> 4 * cluster.rateOf(partition);
+        cluster.hotRate = rate;
+        cluster.run(wholeForMs);
+        assertThat(cluster.hotPartitions()).hasSize(1);
+
+        cluster.run(4000);
+        assertThat(cluster.hotPartitions()).hasSizeGreaterThan(1);
+    }
+
     @Test
     void whatItHasSplitIsMergedOnceItHasCooledAndAnOperatorsSplitIsNot() {
         int partitions = cluster.stage.table.partitions().size();

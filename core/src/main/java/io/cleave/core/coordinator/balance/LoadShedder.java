@@ -9,6 +9,7 @@ import io.cleave.core.coordinator.state.PartitionLoads;
 import io.cleave.core.coordinator.state.SplitEdits;
 import io.cleave.core.coordinator.state.TableIndex;
 import io.cleave.core.coordinator.state.TermClock;
+import io.cleave.core.load.Load;
 import io.cleave.core.protocol.Control.PartitionLoad;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Incarnation;
@@ -64,6 +65,12 @@ final class LoadShedder {
 
     /** A node with fewer topics is replayed in moments, so its partition can be passed to one that hasn't followed it. */
     private static final int FEW_TOPICS = 20_000;
+
+    /**
+     * Live readers use the CPU that is left, and get larger answers when there is less. After a split each of them catches up from the
+     * log, which costs far more. So an owner that they fill must stay full for this long. See journal/fan-out.md.
+     */
+    private static final long READERS_PROOF_MS = 10_000;
 
     private static final int CHANGES_IN_A_ROW = 12;
     private static final long MS_PER_CHANGE = 2000;
@@ -158,6 +165,10 @@ final class LoadShedder {
         }
         changedAt.values().removeIf(at -> time.since(at) >= SETTLE_MS);
         chases.values().removeIf(chase -> time.since(chase.at()) >= 2 * chase.lastsMs());
+    }
+
+    private static boolean isMostlyRead(Load load) {
+        return 2 * load.cost(Load.Part.READERS) > load.total();
     }
 
     /** Whether an operator keeps it from its cutover. */
@@ -290,6 +301,9 @@ final class LoadShedder {
                 overloaded.relieveNow(trouble.owner().incarnation());
                 return Relief.none("%s, but no cut can divide topic %s"
                         .formatted(facts, load.busiest().name()));
+            }
+            if (isMostlyRead(load.load()) && !trouble.isBehind() && trouble.forMs() < READERS_PROOF_MS) {
+                return Relief.none(facts + ", but most of that is readers, and its writers aren't behind");
             }
             int mostWays = trouble.isClimbing()
                     ? trouble.ways()
