@@ -35,6 +35,10 @@ The core now makes 600,000 deliveries a second without falling further behind. *
 **Splits undo much of it.** In one run with relief on, which made ten of them, the writers' worst second was 118 ms, but the readers were 15 s late. A new owner has no recent batches from before its readers came.
 So each of them reads the gap from the old log at the old cost, and the next split comes before they have caught up. We infer that, and have no profile of it. The first reader's gap could be kept for the others, which wasn't built.
 
+**So the policy now waits before it divides a load that is mostly readers.** Their turns take whatever CPU is left, so a busy owner isn't a full one. It needs 10 s of trouble, unless its writers are behind.
+One pair ran side by side on an idle machine, both with the options for one core. Without the rule there were nine splits, the readers' worst second was 2.4 s, and the servers took 3.7 cores. With it there were two, 1.5 s and 3.2 cores.
+The writers' worst second was 58 ms in both. So most of the 15 s was the JVM's options, or chance. The rule's cost is that readers who truly need a second node get it 10 s later.
+
 ## The first attempt, and a wrong guess
 
 The first two changes were once withdrawn, because they made the overload worse: the readers' p99 was 33 to 42 s instead of 22 to 24. With the turns, a run still collapsed at about 250,000 deliveries a second, and we suspected the rule for slow readers.

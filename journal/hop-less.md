@@ -136,6 +136,43 @@ The lab gives nodes of one core the options of roomy ones, whose compilers have 
 In `noisy-hosts` the worst second of the window was worse than the old commit's, since a piece of 8,300 appends a second was divided at a slow spell. Over the whole run it was 326 ms against 1,122.
 `slow-helpers`' longest wait of all was 717 ms, probably that of the paused node's own topics.
 
+## Nodes with one core
+
+The 10,813 ms above came from options that suit four cores, on nodes that had one. The manual prescribed others, which is no default. So the release's launcher now adds `one-core.options` when a server is held to one core,
+and the lab does the same for `cores_per_node: 1`. It also tells such a node's JVM that it has one core instead of eight, as a real one would find, since the lab confines nodes only when the clock starts.
+**This changes what the lab measures for those workloads:** an older commit's figure is that of its own defaults, and part of the gain could be had there by following the manual.
+
+Two children went to one node when the others were named slow, which the copies of a soaring log often are for a moment. Now a node that has only just turned slow gets a child before another gets a second, and those that have been slow for a tenth of the last minute don't count towards the number of pieces.
+`SheddingTest` has both cases. That change wasn't timed by itself. No split of the runs below gave a node two children.
+
+These ran in turn on an idle machine of 32 cores, and all kept every promise. `unasked` was cut to its first two bursts, and the old defaults weren't run again beside it.
+
+| `unasked`, 36 s | worst second's p99, ms | the median wait, ms | the servers' cores | splits |
+| --- | ---: | ---: | ---: | ---: |
+| **the new defaults** | 432, 326 | 31, 20 | 8.3, 8.3 | 16, 11 |
+| with `log.linger=20ms` | 522, 408 | 20, 19 | 8.0, 8.1 | 5, 12 |
+| with the JVM told of eight cores | 1,090 | 24 | 8.4 | 6 |
+
+**The options do the work, and the linger doesn't,** so its default stays. We had expected to need one that follows the cores. Neither run with it came near the earlier 222 ms, so that was a lucky one.
+
+The large workloads were cut to 30 s and ran two at a time, each once and on half of the machine.
+
+| | worst second's p99, ms | the operator's split, s | splits |
+| --- | ---: | ---: | ---: |
+| `big-split`, where the old defaults had 2,343 to 2,834 | 1,622 | 2.1 | 6 |
+| with `log.linger=20ms` | 3,654 | 4.9 | 4 |
+| with `relief.above=0` | 10,748 | 8.7 | 1 |
+| `big-overload`, where the old defaults had 18,600 | 3,342 | 4.2 | 10 |
+
+We had suspected the policy's further splits of spoiling `big-split`. It is far worse without them.
+
+**What is in the way of 50 ms is CPU.** The nine nodes and the coordinator used 8.3 cores on average, of which the port took 2.2 to 2.5, the nodes' threads 1.7, the compilers 1.2 and the syncs 1.0.
+With the heat spread out and no split open, a second's p99 was 43 to 430 ms. The clients took 11 cores beside that. `big-split` and `big-overload` likewise keep all four of their nodes' cores busy.
+
+**Pieces are still split onto nodes that are about to be full.** While a burst climbs, the first piece to show three rises is spread over its siblings' owners, whose reports lag. In one run seven such splits began within a second, with pauses of up to 216 ms, and gave its worst second.
+But the run with the fewest splits had the worst second of all four, at the top of its first burst, and the one with the quickest ordinary seconds had its first heat in 16 pieces. So finer pieces seem to be more even.
+Keeping a climbing piece off the owners of pieces half as large would delay the split of one that climbs alone. We didn't build that, since we couldn't time it.
+
 ## What is left
 
 - `slow-owner` and the ramp's busiest topic haven't been timed. The first needs tunnels, and the only machine that has them was too busy.
