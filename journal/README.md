@@ -423,6 +423,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Batches that stock readers can't parse were stored](bugs/unreadable-batches.md) | fixed |
 | [A file that a node couldn't even look at still counted as a whole copy](bugs/unreadable-disk-status-0.md) | fixed |
 | [Three more kinds of compressed batch were stored although librdkafka can't read them](bugs/unreadable-frames-remain.md) | fixed |
+| [A paced split seemed to stand still](bugs/paced-split-seems-to-stand-still.md) | fixed |
 | [The test of rolling upgrades didn't wait for the status, although it meant to](bugs/upgrade-test-never-waited.md) | fixed |
 | [Ring versions could repeat after a restore](bugs/versions-repeat-after-restore.md) | fixed |
 | [A tenant's waiting fetches kept every larger append out of a node](bugs/waiting-fetches-stall-appends.md) | fixed |

@@ -98,6 +98,11 @@ public record Split(
         return moving().stream().mapToLong(Child::topics).sum();
     }
 
+    /** The part of the pace that a moving child gets. */
+    public double shareOf(Child child) {
+        return (child.topics() + 1.0) / (movingTopics() + moving().size());
+    }
+
     /** The share of the moving topics that have been copied, from 0 to 1. */
     public double progress() {
         if (phase == Phase.CUTOVER || phase == Phase.DONE) {

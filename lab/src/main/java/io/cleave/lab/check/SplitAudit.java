@@ -3,6 +3,7 @@ package io.cleave.lab.check;
 import io.cleave.core.table.Child;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
+import io.cleave.lab.check.RepeatedCopies.Span;
 import io.cleave.lab.history.LabClock;
 import io.cleave.lab.history.RunRecord;
 import io.cleave.lab.history.RunRecord.Happening;
@@ -10,7 +11,8 @@ import java.util.List;
 
 /**
  * Holds splits to their bound. A paced split may take any time, so the bound is on standing still: the time between two
- * steps forward, less any during which a fault may have kept a lease holder or the store's quorum away.
+ * steps forward, less any during which a fault may have kept a lease holder or the store's quorum away, and any that
+ * its pace demands for {@linkplain RepeatedCopies repeating a copy}.
  */
 final class SplitAudit {
     /** The default deadline of a split, 30 s, and half as much again to act on it. */
@@ -22,16 +24,18 @@ final class SplitAudit {
     private SplitAudit() {}
 
     static void run(RunRecord run, Timestamps moments, Violations violations) {
+        RepeatedCopies repeatedCopies = new RepeatedCopies(run);
         for (SplitHistory story : SplitHistory.allOf(run)) {
+            List<Span> repeats = repeatedCopies.of(story.steps());
             SplitHistory.Step moved = story.steps().get(0);
             for (SplitHistory.Step step : story.steps()) {
                 if (!progressOf(step.split()).equals(progressOf(moved.split()))) {
-                    check(moved, step.seenAt(), run, moments, violations);
+                    check(moved, step.seenAt(), repeats, run, moments, violations);
                     moved = step;
                 }
             }
             if (story.phase() == Phase.INTENT || story.phase() == Phase.CUTOVER) {
-                check(moved, Math.max(run.trafficEnd(), story.last().seenAt()), run, moments, violations);
+                check(moved, Math.max(run.trafficEnd(), story.last().seenAt()), repeats, run, moments, violations);
             }
         }
     }
@@ -44,8 +48,18 @@ final class SplitAudit {
     }
 
     private static void check(
-            SplitHistory.Step since, long until, RunRecord run, Timestamps moments, Violations violations) {
-        if (!since.split().terms().held() && undisturbed(since.seenAt(), until, run.events()) > BOUND) {
+            SplitHistory.Step since,
+            long until,
+            List<Span> repeats,
+            RunRecord run,
+            Timestamps moments,
+            Violations violations) {
+        long still = undisturbed(since.seenAt(), until, run.events());
+        for (Span repeat : repeats) {
+            still -=
+                    undisturbed(Math.max(repeat.from(), since.seenAt()), Math.min(repeat.until(), until), run.events());
+        }
+        if (!since.split().terms().held() && still > BOUND) {
             violations.add(
                     Violation.SPLIT_OVERDUE,
                     () -> "split %d stood still in %s from %s until %s"

@@ -176,9 +176,12 @@ final class LiveSource {
     }
 
     Control.CopyProgress progress() {
+        // The pace also waits for topics that have been deleted since the intent, and the count mustn't stand still
+        // meanwhile.
+        long topics = isCaughtUp() && isPaced() ? Math.max(plannedTopics, topics()) : topics();
         return new Control.CopyProgress(
                 link.partition,
-                pace.limit(topics()),
+                pace.limit(topics),
                 steps,
                 mayBeCutOver(),
                 0,

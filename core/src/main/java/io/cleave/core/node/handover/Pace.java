@@ -11,7 +11,7 @@ final class Pace {
 
     /** It goes on from the progress in the table, which an earlier destination may have made. */
     void advance(Split split, Child child, long nowNanos) {
-        double topicsPerSecond = split.terms().topicsPerSecond() * shareOf(split, child);
+        double topicsPerSecond = split.terms().topicsPerSecond() * split.shareOf(child);
         if (hasEnded || topicsPerSecond == 0) {
             allowed = Double.POSITIVE_INFINITY;
         } else {
@@ -36,10 +36,5 @@ final class Pace {
 
     long limit(long topics) {
         return (long) Math.min(topics, allowed);
-    }
-
-    /** Of the topics that move. */
-    private static double shareOf(Split split, Child child) {
-        return (child.topics() + 1.0) / (split.movingTopics() + split.moving().size());
     }
 }
