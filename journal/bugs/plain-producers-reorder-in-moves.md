@@ -62,6 +62,24 @@ The simulation had left such topics out of its check. With them in, 7 of 100 see
 | Never move a range back within six minutes. | Three nodes would soon have no destination, and operators could still do it. |
 | **Compare the timestamps.** | Chosen. An application whose own timestamps fall can now lose its order when it turns *to* a returned node too: 6 of about 150 such seeds did. |
 
-**Tests.** `PassingSimulationTest`, `ConstantMovesIT`, and `NewLeadersTest`, whose last test is expected to fail.
+**The fifth fix** is for two batches that end in the same millisecond, which the fourth couldn't order. A producer does that whenever one record just misses a batch and no other follows within its linger.
+The simulation's timestamps had never been equal. With every other pair equal, 4 of 300 seeds broke the order. The nodes now compare the batches' first timestamps too, and the earlier batch has lingered, so its first is lower.
+Going by the first alone would need no new field, but a node of an earlier build would compare it with a last one, and those are often equal.
 
-Known issue: A directly connected producer without idempotence, such as librdkafka's by default, can store records out of order after a fault: after a crash, when an owner stays frozen or is cut off, or when the network holds a batch for over 75 ms just as the producer turns to a new leader. Without a fault, it must turn just as a partition returns to a node, with two batches whose timestamps are equal or fall. kafka-python 2.3 has also done it through a gateway, in an outage. Set `enable.idempotence=true`, or at least use a gateway.
+**The sixth fix** came from the one of those four seeds that still failed. Its move paused for 2 s, since the simulation made the source's log unreadable, and two lost messages cost the former owner another second.
+So the new owner's 3 s of patience ran out, although the former one couldn't have stored anything for most of them. A pause of over 3 s did that with no fault at all, and the largest splits have had waits of that length.
+The patience now begins once the range has arrived, or after 5 s, when the former owner has given up. With both fixes, 1,500 seeds kept the order.
+
+**What is still in the way, in a move alone.** Each case needs the producer to turn to a new leader just then, which by default it does once in five minutes.
+
+| case | why it stays |
+| --- | --- |
+| The partition returns to a node, and all records of two batches have one timestamp. That takes no linger, a batch that fills within a millisecond, or the application's own timestamps. | Node A holds one batch and node B the other. A producer that went from A to B and one that went from B to A show them the same requests. Correlation ids count for each connection, and the Metadata that turned it may have come from a third node. |
+| The pause lasts for over 5 s. | The former owner refuses the batches, since the connection's other partitions wait behind them, and the client's retries then race what it has sent to the new owner. |
+| The client's own thread holds a batch for 75 ms. | To the nodes that is a slow network. |
+
+**kafka-python 2.3 through a gateway** needs an outage. Its source puts each failed batch at the front of its queue, so the five that it has in flight come back reversed when a connection is lost, whatever the broker does. That was read, and not run against Kafka.
+
+**Tests.** `PassingSimulationTest`, `PassingScenariosTest`, `ConstantMovesIT`, and `NewLeadersTest`, whose last test is expected to fail.
+
+Known issue: A directly connected producer without idempotence, such as librdkafka's by default, can store records out of order after a fault: after a crash, when an owner stays frozen or is cut off, or when the network holds a batch for over 75 ms just as the producer turns to a new leader. Without a fault, it must turn during a pause of over 5 s, or just as a partition returns to a node, with two batches whose timestamps are all equal or fall. kafka-python 2.3 reverses its own retries in an outage, also through a gateway. Set `enable.idempotence=true`, or at least use a gateway.

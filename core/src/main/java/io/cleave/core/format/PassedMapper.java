@@ -44,6 +44,7 @@ final class PassedMapper {
                     .setIsPlain(question.isPlain())
                     .addAllHashes(question.hashes())
                     .addAllTimes(question.times())
+                    .addAllFirstTimes(question.firstTimes())
                     .setNode(question.node());
         } else if (passed instanceof Passed.Emptied answer) {
             proto.getEmptiedBuilder()
@@ -103,6 +104,7 @@ final class PassedMapper {
                 proto.getIsPlain(),
                 List.copyOf(proto.getHashesList()),
                 List.copyOf(proto.getTimesList()),
+                List.copyOf(proto.getFirstTimesList()),
                 proto.getNode());
     }
 

@@ -37,6 +37,7 @@ final class ChangeOvers {
         final boolean isPlain;
         final Map<Incarnation, Passed.AskEmptied> unanswered = new LinkedHashMap<>();
         final long askedAtNanos;
+        long patientFromNanos;
         long sentAtNanos;
         boolean mayKnowClient;
         long laterFrom = Passed.Emptied.NOTHING_LATER;
@@ -46,6 +47,7 @@ final class ChangeOvers {
             this.lines = lines;
             this.isPlain = isPlain;
             askedAtNanos = nowNanos;
+            patientFromNanos = nowNanos;
             sentAtNanos = nowNanos;
         }
     }
@@ -95,14 +97,26 @@ final class ChangeOvers {
         if (!batch.isPlain() || !question.isPlain() || index >= question.times().size()) {
             return cameBefore;
         }
-        long askersTime = question.times().get(index);
+        int order = compareTimes(batch, question, index);
         Place place = batch.cameTo(places);
         if (!cameBefore) {
-            return place.hasBeenMine() && batch.time() < askersTime;
+            return place.hasBeenMine() && order < 0;
         }
         boolean awaitsAsker = mustHold(batch, places)
                 && place.formers().stream().anyMatch(former -> former.node() == question.node());
-        return !awaitsAsker || batch.time() <= askersTime;
+        return !awaitsAsker || order <= 0;
+    }
+
+    /** A batch may end in the same millisecond as the one before it. But that one has lingered, so it began earlier. */
+    private int compareTimes(Batch batch, Passed.AskEmptied question, int index) {
+        int byLast = Long.compare(batch.time(), question.times().get(index));
+        return byLast != 0 || index >= question.firstTimes().size()
+                ? byLast
+                : Long.compare(firstTimeOf(batch), question.firstTimes().get(index));
+    }
+
+    private long firstTimeOf(Batch batch) {
+        return node.firstTimestamp.applyAsLong(batch.append());
     }
 
     /** The client has begun to send these partitions' batches by way of another node, and so will change over again. */
@@ -117,6 +131,8 @@ final class ChangeOvers {
         Question question = new Question(Objects.requireNonNull(place.arrival()), lines, isPlain, nowNanos);
         List<Long> held = lines.stream().map(line -> line.hash).toList();
         List<Long> times = lines.stream().map(line -> line.oldest().time()).toList();
+        List<Long> firstTimes =
+                lines.stream().map(line -> firstTimeOf(line.oldest())).toList();
         lines.forEach(line -> line.isHeld = true);
         long id = ++asked;
         int self = node.places().self.node();
@@ -128,7 +144,8 @@ final class ChangeOvers {
             } else {
                 question.unanswered.put(
                         former,
-                        new Passed.AskEmptied(lane, id, client, question.arrival.epoch(), isPlain, held, times, self));
+                        new Passed.AskEmptied(
+                                lane, id, client, question.arrival.epoch(), isPlain, held, times, firstTimes, self));
             }
         }
         question.unanswered.forEach(node::send);
@@ -147,7 +164,10 @@ final class ChangeOvers {
         for (var each = questions.values().iterator(); each.hasNext(); ) {
             Question question = each.next();
             question.unanswered.keySet().removeIf(former -> !places.table.isLive(former));
-            if (!question.unanswered.isEmpty() && nowNanos - question.askedAtNanos >= PATIENCE_NANOS) {
+            if (mayBePaused(question, places, nowNanos)) {
+                question.patientFromNanos = nowNanos;
+            }
+            if (!question.unanswered.isEmpty() && nowNanos - question.patientFromNanos >= PATIENCE_NANOS) {
                 question.unanswered.keySet().forEach(former -> shunnedAtNanos.put(former, nowNanos));
                 question.unanswered.clear();
                 question.mayKnowClient = true;
@@ -160,6 +180,14 @@ final class ChangeOvers {
                 question.unanswered.forEach(node::send);
             }
         }
+    }
+
+    /** A former owner can't store its batches while their new owner doesn't serve, and keeps trying for some time. */
+    private static boolean mayBePaused(Question question, Places places, long nowNanos) {
+        return question.isPlain
+                && nowNanos - question.askedAtNanos < Lane.PLAIN_PATIENCE.toNanos()
+                && question.lines.stream()
+                        .anyMatch(line -> !places.of(line.hash).partition().isSettled());
     }
 
     private void release(Question question) {

@@ -41,7 +41,7 @@ public final class Lane {
     private static final Appended REFUSED = Appended.without(Outcome.NOT_OWNER);
 
     /** For an owner that takes the line's batches. A refusal could cost such a producer its order or its records. */
-    private static final Duration PLAIN_PATIENCE = Duration.ofSeconds(5);
+    static final Duration PLAIN_PATIENCE = Duration.ofSeconds(5);
 
     /** Any other is better off asking for its leaders, since the rest of its connection waits behind the line. */
     private static final Duration PATIENCE = Duration.ofMillis(500);

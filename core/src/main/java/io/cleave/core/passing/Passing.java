@@ -22,6 +22,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
 /** What the {@link Lane}s of one node share: its view of recent moves, and its peers. Thread-safe. */
@@ -37,6 +38,7 @@ public final class Passing {
     final Owner broker;
     final Network network;
     final Clock clock;
+    final ToLongFunction<Append> firstTimestamp;
     private final Supplier<Table> tables;
     private final RandomGenerator random;
     private final RecentMoves moves = new RecentMoves();
@@ -46,12 +48,28 @@ public final class Passing {
     private volatile Incarnation self = Incarnation.NONE;
     private volatile Places places;
 
-    /** @param tables never gives an older one than the node has */
-    public Passing(Broker broker, Network network, Supplier<Table> tables, Clock clock, RandomGenerator random) {
-        this((Owner) broker::append, network, tables, clock, random);
+    /**
+     * @param tables never gives an older one than the node has
+     * @param firstTimestamp that of a batch's first record
+     */
+    public Passing(
+            Broker broker,
+            Network network,
+            Supplier<Table> tables,
+            ToLongFunction<Append> firstTimestamp,
+            Clock clock,
+            RandomGenerator random) {
+        this((Owner) broker::append, network, tables, firstTimestamp, clock, random);
     }
 
-    Passing(Owner broker, Network network, Supplier<Table> tables, Clock clock, RandomGenerator random) {
+    Passing(
+            Owner broker,
+            Network network,
+            Supplier<Table> tables,
+            ToLongFunction<Append> firstTimestamp,
+            Clock clock,
+            RandomGenerator random) {
+        this.firstTimestamp = firstTimestamp;
         this.broker = broker;
         this.network = network;
         this.tables = tables;

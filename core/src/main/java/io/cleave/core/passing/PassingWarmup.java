@@ -67,6 +67,7 @@ public final class PassingWarmup implements Clock, ClientConnection {
                 (to, message) -> pending.add(() -> nodes.get(to.port())
                         .receive(address, (Passed) Formats.MESSAGE.decode(Formats.MESSAGE.encode(message)))),
                 () -> table,
+                Append::maxTimestamp,
                 this,
                 new SplittableRandom(self.node()));
         node.runsAs(self);

@@ -37,9 +37,18 @@ public sealed interface Passed extends Message {
      * @param epoch from when the asker was their owner. Batches that came in a later tenure of the receiver aren't waited for.
      * @param isPlain whether the batches have no sequence numbers, so that nothing would mend their order
      * @param times for each hash, the timestamp of the oldest batch that the asker holds. An earlier build gives none, and no {@code node}.
+     * @param firstTimes the same for that batch's first record, which decides between equal times. An earlier build neither gives nor reads them.
      */
     record AskEmptied(
-            long lane, long id, long client, long epoch, boolean isPlain, List<Long> hashes, List<Long> times, int node)
+            long lane,
+            long id,
+            long client,
+            long epoch,
+            boolean isPlain,
+            List<Long> hashes,
+            List<Long> times,
+            List<Long> firstTimes,
+            int node)
             implements Passed {}
 
     /**

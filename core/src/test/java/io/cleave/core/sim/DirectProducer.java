@@ -40,6 +40,7 @@ final class DirectProducer {
     private final Map<String, Integer> leaders = new HashMap<>();
     private final Map<String, Long> epochs = new HashMap<>();
     private final Map<String, Integer> sequences = new HashMap<>();
+    private final Map<String, Integer> lastEnds = new HashMap<>();
     private final Map<Integer, Link> links = new HashMap<>();
 
     /** By topic, and then by the order of sending. */
@@ -164,8 +165,22 @@ final class DirectProducer {
                 : cluster.history.newBatch(topic, producer, 0, sequences.merge(topic, 1, Integer::sum) - 1, 1);
     }
 
+    /** Batches' ids are its clock. Every other batch of a topic holds only records of the moment at which the one before it ended. */
     private long timestampOf(Batch batch) {
-        return hasOwnTimestamps ? world.random.nextInt(batch.id() + 1) : batch.id();
+        if (hasOwnTimestamps) {
+            return world.random.nextInt(batch.id() + 1);
+        }
+        Integer shared = lastEnds.remove(batch.topic());
+        if (shared != null) {
+            return shared;
+        }
+        lastEnds.put(batch.topic(), batch.id());
+        return batch.id();
+    }
+
+    /** A batch that ends at its own id has lingered for a moment. */
+    static long firstTimestamp(Append append) {
+        return append.maxTimestamp() - (append.maxTimestamp() == append.batch().getInt(0) ? 1 : 0);
     }
 
     private Link linkTo(NodeHost node) {

@@ -161,7 +161,13 @@ public final class NodeHost extends FollowingHost {
         super.boot();
         node = newNode(self);
         node.stages().watchCpu(() -> busyPercent);
-        passing = new Passing(node, this, this::table, this, new SplittableRandom(((long) id() << 32) + life()));
+        passing = new Passing(
+                node,
+                this,
+                this::table,
+                DirectProducer::firstTimestamp,
+                this,
+                new SplittableRandom(((long) id() << 32) + life()));
         versionGiven = 0;
         wakeAt = Long.MAX_VALUE;
     }

@@ -236,7 +236,8 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         newLeaders = new NewLeaders(context.peers(), tables, homes::holdsConnections);
         context.peers().on(Directory.class, newLeaders::receive);
         context.tables().onChange(newLeaders::tableChanged);
-        passing = new Passing(broker, context.peers(), tables, SystemClock.INSTANCE, new SecureRandom());
+        passing = new Passing(
+                broker, context.peers(), tables, StockLane::firstTimestamp, SystemClock.INSTANCE, new SecureRandom());
         farewell = new Farewell(System::nanoTime);
         context.peers().on(Passed.class, passing::receive);
         context.tables().onChange(passing::tableChanged);

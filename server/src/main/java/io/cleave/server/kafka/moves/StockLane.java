@@ -4,6 +4,7 @@ import io.cleave.core.passing.Lane;
 import io.cleave.core.passing.Passing;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
+import io.cleave.server.kafka.common.Batches;
 import io.cleave.server.kafka.produce.StockRoute;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.LaneConnection;
@@ -24,6 +25,10 @@ public final class StockLane implements StockRoute {
     public StockLane(Passing passing, Farewell farewell) {
         this.passing = passing;
         this.farewell = farewell;
+    }
+
+    public static long firstTimestamp(Append append) {
+        return append.batch().getLong(Batches.BASE_TIMESTAMP);
     }
 
     /** For every request, on the I/O thread. */

@@ -194,7 +194,9 @@ final class LoneNode implements ConnectionHandler, Clock {
                 thread);
         produce = new ProduceApi(
                 0, node, node, new TopicAuthorizer(directory), () -> TABLE, ringUpdates, logs, token -> inflater);
-        lane = new StockLane(new Passing(node, this::loopBack, () -> TABLE, this, new Random(0)), farewell);
+        lane = new StockLane(
+                new Passing(node, this::loopBack, () -> TABLE, StockLane::firstTimestamp, this, new Random(0)),
+                farewell);
         controller = new Controller(0, node, directory, () -> TABLE, thread);
         caller = controller.newCaller();
         node.manage(List.of(TopicOrder.of(TopicAction.CREATE, PartitionRef.named("t"))), outcomes -> {});
