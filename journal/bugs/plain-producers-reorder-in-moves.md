@@ -47,8 +47,6 @@ With the first fix in, it held in 94 moves without a fault. That is too few to s
 | A home node for every librdkafka client. | Its first request doesn't show that it is such a producer, so all would pay a hop. A home also changes when nodes come and go, with the same race. |
 | Wait for a frozen owner until the client's timeout. | No request states that timeout, and lowering it is how direct clients get over a freeze. |
 
-kafka-python 2.3 gets the same treatment, but wasn't run.
-
 **The third fix** has a live former owner [pass the batches on](../passing-appends-on.md). It replaced the first fix, and left the second only for former owners that refuse.
 
 **The fourth fix** is for a partition that returns to a node, which unasked moves make common. A client that turned away just then had batches held at both nodes, and the earlier tenure's went first, although they were the later ones.
@@ -64,6 +62,7 @@ The simulation had left such topics out of its check. With them in, 7 of 100 see
 
 **The fifth fix** is for two batches that end in the same millisecond, which the fourth couldn't order. A producer does that whenever one record just misses a batch and no other follows within its linger.
 The simulation's timestamps had never been equal. With every other pair equal, 4 of 300 seeds broke the order. The nodes now compare the batches' first timestamps too, and the earlier batch has lingered, so its first is lower.
+Two librdkafka producers with the default linger wrote 35,025 batches in bursts. Of those, 261 ended in the same millisecond as the one before, and none also began in the same.
 Going by the first alone would need no new field, but a node of an earlier build would compare it with a last one, and those are often equal.
 
 **The sixth fix** came from the one of those four seeds that still failed. Its move paused for 2 s, since the simulation made the source's log unreadable, and two lost messages cost the former owner another second.
@@ -79,6 +78,7 @@ The patience now begins once the range has arrived, or after 5 s, when the forme
 | The client's own thread holds a batch for 75 ms. | To the nodes that is a slow network. |
 
 **kafka-python 2.3 through a gateway** needs an outage. Its source puts each failed batch at the front of its queue, so the five that it has in flight come back reversed when a connection is lost, whatever the broker does. That was read, and not run against Kafka.
+Through 16 moves and no fault, version 2.3.0 with its defaults stored 42,742 records through a gateway and 42,789 directly, each once and in order.
 
 **Tests.** `PassingSimulationTest`, `PassingScenariosTest`, `ConstantMovesIT`, and `NewLeadersTest`, whose last test is expected to fail.
 
