@@ -56,63 +56,28 @@ public record CoordinatorSettings(
     }
 
     public CoordinatorSettings followingFrom(int topics) {
-        return new CoordinatorSettings(
-                nodeTimeout,
-                grace,
-                splitDeadline,
-                foundingNodes,
-                hotAbove,
-                followAbove,
-                topics,
-                relieveAbove,
-                relayAbove,
-                leastOwners);
+        return with(topics, relieveAbove, relayAbove, leastOwners);
     }
 
     public CoordinatorSettings relievingAbove(int load) {
-        return new CoordinatorSettings(
-                nodeTimeout,
-                grace,
-                splitDeadline,
-                foundingNodes,
-                hotAbove,
-                followAbove,
-                followTopics,
-                load,
-                relayAbove,
-                leastOwners);
+        return with(followTopics, load, relayAbove, leastOwners);
     }
 
     public CoordinatorSettings relayingAbove(int rate) {
-        return new CoordinatorSettings(
-                nodeTimeout,
-                grace,
-                splitDeadline,
-                foundingNodes,
-                hotAbove,
-                followAbove,
-                followTopics,
-                relieveAbove,
-                rate,
-                leastOwners);
+        return with(followTopics, relieveAbove, rate, leastOwners);
     }
 
     public CoordinatorSettings withLeastOwners(int owners) {
-        return new CoordinatorSettings(
-                nodeTimeout,
-                grace,
-                splitDeadline,
-                foundingNodes,
-                hotAbove,
-                followAbove,
-                followTopics,
-                relieveAbove,
-                relayAbove,
-                owners);
+        return with(followTopics, relieveAbove, relayAbove, owners);
     }
 
     /** Whether slow and full owners lose load in this table. */
     public boolean relievesIn(Table table) {
         return relieveAbove > 0 && table.policy().relievesAt(table.formatLevel());
+    }
+
+    private CoordinatorSettings with(int topics, int load, int rate, int owners) {
+        return new CoordinatorSettings(
+                nodeTimeout, grace, splitDeadline, foundingNodes, hotAbove, followAbove, topics, load, rate, owners);
     }
 }
