@@ -1,5 +1,8 @@
 package io.cleave.lab.tenants;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -167,6 +170,44 @@ class CredentialsIT {
                             .handle((proven, refusal) -> refusal != null)
                             .get());
             assertThat(other.holds()).isTrue();
+        }
+    }
+
+    @Test
+    void noListOfRevocationsIsPassedOver_howeverTheyWereJoined() throws Exception {
+        Company company = Company.found(folder.resolve("acme")).issue("billing");
+        company.revoke("billing");
+        company.openssl("crl -in @revoked.crl -outform der -out @revoked.der");
+        Company another = Company.found(folder.resolve("another"));
+        another.openssl("crl -in @revoked.crl -outform der -out @revoked.der");
+        String pem = Files.readString(company.revocations());
+        String der = Files.readString(company.folder().resolve("revoked.der"), ISO_8859_1);
+        String otherPem = Files.readString(another.revocations());
+        String otherDer = Files.readString(another.folder().resolve("revoked.der"), ISO_8859_1);
+        String mark = new String("\uFEFF".getBytes(UTF_8), ISO_8859_1);
+        Path file = folder.resolve("joined.crl");
+        Map<Setting, String> settings = Map.of(
+                Setting.CLIENTS_AUTHORITY, company.authority().toString(), Setting.CLIENTS_REVOKED, file.toString());
+
+        for (String joined : List.of(
+                otherPem + pem.indent(2),
+                otherPem.strip() + pem,
+                mark + otherPem + mark + pem.replace("\n", "\r\n"),
+                otherPem + Files.readString(company.authority()) + pem,
+                otherDer + der + "\n")) {
+            Files.writeString(file, joined, ISO_8859_1);
+            try (Identities identities = with(settings)) {
+                assertThatThrownBy(identities.proveByCertificate(chainOf(company, "billing"))::join)
+                        .hasMessageContaining("is revoked");
+            }
+        }
+        for (String joined : List.of(
+                otherPem + new String(pem.getBytes(UTF_16), ISO_8859_1),
+                otherPem + pem.substring(0, 100),
+                der + otherPem,
+                otherDer + "\n" + der)) {
+            Files.writeString(file, joined, ISO_8859_1);
+            assertThatThrownBy(() -> with(settings)).hasMessageContaining("can't use");
         }
     }
 

@@ -1,12 +1,14 @@
 package io.cleave.server.identity;
 
 import io.cleave.common.SystemClock;
+import io.cleave.core.access.CertificateTrust;
 import io.cleave.core.access.Identity;
 import io.cleave.core.access.Proof;
-import io.cleave.core.access.UnprovenException;
 import io.cleave.server.security.CertifiedKey;
+import io.cleave.server.security.Pem;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
@@ -14,10 +16,9 @@ import java.security.cert.CRL;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
@@ -28,8 +29,7 @@ import javax.net.ssl.X509TrustManager;
  * @param revocations they only take rights away, and come from the operator, so neither their signatures nor their dates are checked
  */
 record ClientAuthority(X509TrustManager trust, List<CRL> revocations) {
-    /** A signer's certificate may lapse before the client's own. */
-    private static final long RECHECK_NANOS = Duration.ofMinutes(1).toNanos();
+    private static final String START_OF_DER = "0";
 
     /** @param files the authorities, and then any lists of revocations */
     static ClientAuthority parse(List<String> files) throws GeneralSecurityException, IOException {
@@ -47,39 +47,26 @@ record ClientAuthority(X509TrustManager trust, List<CRL> revocations) {
 
     /** @param latest gives the authority at any later time */
     static Proof prove(X509Certificate[] chain, Supplier<ClientAuthority> latest) {
-        ClientAuthority first = latest.get();
         Identity subject = new Identity(
                 Identity.Kind.CERTIFICATE, chain[0].getSubjectX500Principal().getName());
-        if (!subject.isLegal()) {
-            throw new UnprovenException("its certificate has no subject that a token could name");
-        }
-        // A resumed TLS session has had no new check.
-        if (!first.accepts(chain)) {
-            throw new UnprovenException(subject + " is revoked, or no longer valid");
-        }
-        BooleanSupplier isStillTrusted = new BooleanSupplier() {
-            private ClientAuthority acceptedBy = first;
-            private long acceptedAtNanos = System.nanoTime();
-
-            @Override
-            public boolean getAsBoolean() {
-                ClientAuthority now = latest.get();
-                if (now.equals(acceptedBy) && System.nanoTime() - acceptedAtNanos < RECHECK_NANOS) {
-                    return true;
-                }
-                acceptedBy = now;
-                acceptedAtNanos = System.nanoTime();
-                return now.accepts(chain);
-            }
-        };
-        return new Proof(List.of(subject), chain[0].getNotAfter().toInstant(), isStillTrusted, SystemClock.INSTANCE);
+        return new CertificateTrust<>(latest, authority -> authority.accepts(chain), SystemClock.INSTANCE)
+                .prove(subject, chain[0].getNotAfter().toInstant());
     }
 
     /** An empty file may be one that is being written, so it doesn't count as a list of none. */
     private static List<CRL> revocationsIn(String file) throws GeneralSecurityException {
-        String bare = file.substring(Math.max(0, file.indexOf("-----BEGIN X509 CRL")));
-        List<CRL> lists = List.copyOf(CertificateFactory.getInstance("X.509")
-                .generateCRLs(new ByteArrayInputStream(bare.getBytes(StandardCharsets.ISO_8859_1))));
+        CertificateFactory factory = CertificateFactory.getInstance("X.509");
+        List<CRL> lists = new ArrayList<>();
+        if (file.startsWith(START_OF_DER) && !file.contains("-----BEGIN")) {
+            var in = new ByteArrayInputStream(file.getBytes(StandardCharsets.ISO_8859_1));
+            while (!file.substring(file.length() - in.available()).isBlank()) {
+                lists.add(factory.generateCRL(in));
+            }
+        } else {
+            for (InputStream block : Pem.blocksIn(file, "X509 CRL")) {
+                lists.add(factory.generateCRL(block));
+            }
+        }
         if (lists.isEmpty()) {
             throw new GeneralSecurityException("there is no list of revoked certificates, in PEM or DER");
         }

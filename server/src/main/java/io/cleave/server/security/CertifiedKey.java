@@ -1,8 +1,7 @@
 package io.cleave.server.security;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.io.InputStream;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
@@ -22,8 +21,6 @@ import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 
 /** A private key, and the certificates that go with it, its own first. */
 public record CertifiedKey(PrivateKey key, List<X509Certificate> chain) {
-    private static final Pattern CERTIFICATE =
-            Pattern.compile("-----BEGIN CERTIFICATE-----[^-]+-----END CERTIFICATE-----");
     private static final Pattern KEY = Pattern.compile("-----BEGIN (RSA |EC )?PRIVATE KEY-----([^-]+)-----END");
 
     /** Takes PEM, with the key as PKCS #8, PKCS #1 or SEC 1. No complaint quotes the text. */
@@ -33,7 +30,9 @@ public record CertifiedKey(PrivateKey key, List<X509Certificate> chain) {
         Matcher block = KEY.matcher(key);
         if (!block.find()) {
             throw new GeneralSecurityException(
-                    key.contains("ENCRYPTED") ? "the key must not be encrypted" : "there is no private key in PEM");
+                    key.contains("ENCRYPTED")
+                            ? "the key must not be encrypted"
+                            : "there is no private key in PEM, as ASCII or UTF-8");
         }
         try {
             PrivateKey parsed = KeyFactory.getInstance(certified.getAlgorithm())
@@ -50,9 +49,8 @@ public record CertifiedKey(PrivateKey key, List<X509Certificate> chain) {
     /** At least one. */
     public static List<X509Certificate> certificatesIn(String pem) throws GeneralSecurityException {
         List<X509Certificate> found = new ArrayList<>();
-        for (Matcher block = CERTIFICATE.matcher(pem); block.find(); ) {
-            found.add((X509Certificate) CertificateFactory.getInstance("X.509")
-                    .generateCertificate(new ByteArrayInputStream(block.group().getBytes(StandardCharsets.US_ASCII))));
+        for (InputStream block : Pem.blocksIn(pem, "CERTIFICATE")) {
+            found.add((X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(block));
         }
         if (found.isEmpty()) {
             throw new GeneralSecurityException("there is no certificate in PEM");
