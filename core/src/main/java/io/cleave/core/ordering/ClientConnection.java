@@ -41,7 +41,11 @@ public record ClientConnection(long client, long server, long beganAt, Route rou
     }
 
     public boolean isSameAs(ClientConnection other) {
-        return server == other.server && beganAt == other.beganAt;
+        return is(other.server, other.beganAt);
+    }
+
+    public boolean is(long toServer, long since) {
+        return server == toServer && beganAt == since;
     }
 
     /**

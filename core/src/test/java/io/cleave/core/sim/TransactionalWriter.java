@@ -41,6 +41,7 @@ final class TransactionalWriter {
 
     private final long client;
     private final TransactionLink link;
+    private final TransactionLink toGroup;
     private final List<TransactionLink> appending = new ArrayList<>();
     private final Map<String, Integer> sequences = new HashMap<>();
     private ProducerEpoch producer = ProducerEpoch.NONE;
@@ -55,7 +56,9 @@ final class TransactionalWriter {
         this.isSteady = isSteady;
         world = all.cluster.world;
         client = world.random.nextLong();
-        link = new TransactionLink(all.cluster, client);
+        boolean isDirect = isOld && client % 2 == 0;
+        link = new TransactionLink(all.cluster, client, isDirect);
+        toGroup = isDirect ? new TransactionLink(all.cluster, client) : link;
         all.writers++;
         init(() -> {
             fencePredecessor.run();
@@ -93,7 +96,7 @@ final class TransactionalWriter {
         } else if (isOld && world.chance(all.abortChance / 2)) {
             addAndAbortAtOnce(participants);
         } else if (isOld) {
-            ask(new TransactionRequest.Add(id, producer, participants), () -> write(story, topics));
+            ask(new TransactionRequest.Add(id, producer, participants, true), () -> write(story, topics));
         } else {
             write(story, topics);
         }
@@ -101,7 +104,7 @@ final class TransactionalWriter {
 
     /** As librdkafka does. If either is refused or unanswered, it repeats only the abort, and may then find nothing open. */
     private void addAndAbortAtOnce(List<Participant> participants) {
-        var add = new TransactionRequest.Add(id, producer, participants);
+        var add = new TransactionRequest.Add(id, producer, participants, true);
         var abort = new TransactionRequest.End(id, producer, false, false);
         link.insist(
                 TransactionalIds.hash(id),
@@ -176,7 +179,7 @@ final class TransactionalWriter {
                 new ProducerTransaction(id, !isOld),
                 producer.id(),
                 producer.epoch());
-        link.<GroupError>insist(
+        toGroup.<GroupError>insist(
                 GroupIds.hash(all.group),
                 (node, attempt, answer) ->
                         node.change(Broker.NO_RING, new ClientsChange<>(commit, attempt, Map.of()), answer),
@@ -190,6 +193,7 @@ final class TransactionalWriter {
         appending.clear();
         if (!isWhole) {
             link.reconnect();
+            toGroup.reconnect();
         }
         world.after(!isSteady && world.chance(0.1) ? world.between(100 * MS, 3 * SECOND) : 0, () -> {
             boolean commits = isWhole && !world.chance(all.abortChance);
@@ -199,6 +203,10 @@ final class TransactionalWriter {
                 all.history.learn(story, commits, "its producer");
                 if (isOld && !isWhole) {
                     init(next);
+                } else if (isOld && commits && world.chance(all.abortChance)) {
+                    // As if the answer had been lost.
+                    var repeat = new TransactionRequest.End(id, producer, true, false);
+                    world.after(world.between(1, all.gap), () -> ask(repeat, next));
                 } else {
                     next.run();
                 }

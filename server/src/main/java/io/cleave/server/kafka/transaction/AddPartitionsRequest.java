@@ -44,13 +44,14 @@ public record AddPartitionsRequest(String transactionalId, ProducerEpoch produce
                 .map(partition -> partition.getShort("partition_error_code"));
     }
 
-    TransactionRequest.Add forCoordinator() {
+    TransactionRequest.Add forCoordinator(boolean mayBeDropped) {
         return new TransactionRequest.Add(
                 transactionalId,
                 producer,
                 partitions.stream()
                         .map(each -> Participant.of(PartitionRef.named(each.topic(), each.partition())))
-                        .toList());
+                        .toList(),
+                mayBeDropped);
     }
 
     AddPartitionsToTxnResponseData response(Function<OffsetKey, Errors> errorOf) {
