@@ -14,7 +14,8 @@ Status: fixed.
 A merge went to its neighbour's heir, whatever the preview had shown. It may now name the node, and is refused if the neighbour isn't there. A group without commits had a lag of 0, and now has an unknown one, as in `cleave group describe`.
 `SlowCopyTest`, `RequestsTest` and `GroupLagMonitorTest` have those cases.
 
-**Seven lesser ones are left.** A client's token locks the tab out. A long-held split has no card when it ends. A slow Start closes another partition's dialog, and a refused one hides the plan that the next press would run.
-A deleted topic looks like an outage. [A patch](../patches/console-slips.patch) has fixes and tests for those five, which haven't been run in a browser. It doesn't cover these two: the groups' panel can miss or double groups for seconds around a failover, and offline partitions' last rates count as current.
+**Five lesser ones** are fixed too. A client's token locked the tab out. A long-held split had no card when it ended. A slow Start closed another partition's dialog, and a refused one hid the plan that the next press would run. A deleted topic looked like an outage.
+
+**Two are left.** The groups' panel can miss or double groups for seconds around a failover, and offline partitions' last rates count as current.
 
 **Tests.** `ConsoleSlipsIT` has a case for each, in the browser.

@@ -47,6 +47,8 @@ class ConsoleIT {
             browser.open("https://" + cluster.adminAddresses().get(0));
             browser.type("#sign-in input", "wrong\n");
             browser.awaitText("#denial", "token");
+            browser.type("#sign-in input", keys.credentials(Right.CLIENT).token() + "\n");
+            browser.awaitText("#denial", "has the right 'client'");
             browser.type("#sign-in input", keys.credentials(Right.VIEWER).token() + "\n");
             browser.awaitText("#figures", "4 of 4");
 

@@ -166,6 +166,59 @@ class ConsoleSlipsIT {
     }
 
     @Test
+    void aRefusedStartStillShowsThePlanThatAnotherWouldCarryOut() {
+        plan(partition(1));
+        startHeld(partition(1));
+
+        browser.click("#planner [name=start]");
+
+        browser.awaitCount("#plan .bad", 1);
+        assertThat(browser.count("#plan tbody tr")).isEqualTo(2);
+    }
+
+    @Test
+    void aSlowStartLeavesTheNextDialogOpen() {
+        plan(partition(1));
+        browser.run("const real = fetch; const released = new Promise(resolve => window.release = resolve);"
+                + " window.fetch = async (url, how) => { const answer = await real(url, how);"
+                + " if (how.body?.includes('console-')) { await released; } return answer; }");
+        browser.click("#planner [name=hold]");
+        browser.click("#planner [name=start]");
+        browser.awaitCount("[data-action=abort]", 1);
+        browser.click("#planner [name=cancel]");
+        plan(partition(0));
+
+        browser.run("window.release()");
+
+        browser.awaitText("#toast", "had begun before you cancelled");
+        assertThat(browser.count("#planner[open]")).isOne();
+    }
+
+    @Test
+    void aLongHeldSplitHasACardWhenItEnds() {
+        long first = startHeld(partition(0)).id();
+        for (int later = 0; later < 8; later++) {
+            admin.abort(startHeld(partition(1)).id());
+        }
+
+        admin.abort(first);
+
+        browser.awaitText("#splits article[data-id='" + first + "']", "aborted");
+    }
+
+    @Test
+    void aFoundTopicThatIsDeletedIsSaidToBeGone() {
+        client.create("passing").join();
+        browser.type("#find input", "passing\n");
+        browser.awaitText("#filter", "holding passing");
+
+        client.delete("passing").join();
+
+        browser.awaitText("#toast", "there is no topic passing");
+        browser.awaitCount("#filter button", 0);
+    }
+
+    @Test
     void aTopicIsFoundInAllItsPlacesOrInNone() {
         client.create("wide", 64).join();
         topics += 64;

@@ -25,13 +25,13 @@ async function call(method, path, body, basis) {
   if (response.ok) {
     return answer;
   }
-  // A 403 to a change means a viewer's token, and the person may have a better one.
-  if (response.status === 401 || (response.status === 403 && token && method === 'POST')) {
+  // A forbidden call means a viewer's or a client's token, and the person may have a better one.
+  if (response.status === 401 || answer.code === 'forbidden') {
     if (sessionStorage.getItem('token') !== token || (await askForToken(token ? answer.message : ''))) {
       return call(method, path, body, basis);
     }
   }
-  throw new Error(answer.message);
+  throw Object.assign(new Error(answer.message), { status: response.status });
 }
 
 /** All the calls that are refused meanwhile wait for the one answer. False if the person gave none. */

@@ -73,7 +73,16 @@ const refreshStatus = keepFresh(FROM_STATUS, () => 2000, async () => {
 const refreshPartitions = keepFresh(['#partitions'], () => 1000, async () => {
   const { path, label, latencies } = filter;
   let recent;
-  [partitions, recent] = await Promise.all([get(path), get(`latency/recent?busiest=${latencies}`)]);
+  try {
+    [partitions, recent] = await Promise.all([get(path), get(`latency/recent?busiest=${latencies}`)]);
+  } catch (failure) {
+    // The topic that was found has been deleted.
+    if (failure.status === 404 && label && path === filter.path) {
+      toast(failure.message);
+      narrow();
+    }
+    throw failure;
+  }
   showPartitions(partitions, recent, label);
 });
 

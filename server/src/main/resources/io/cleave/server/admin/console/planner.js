@@ -1,7 +1,7 @@
 // The dialog that plans a split, a move or a merge. Every edit runs the real planner, and only the last button changes anything.
 
 import { get, post } from './api.js';
-import { $, bar, grouped, h, show, table, word } from './dom.js';
+import { $, bar, grouped, h, show, table, toast, word } from './dom.js';
 import { total } from './load.js';
 import { hashes } from './panels.js';
 
@@ -13,6 +13,8 @@ export function openPlanner(partition, onStarted) {
   const key = `console-${crypto.getRandomValues(new Uint32Array(3)).join('-')}`;
   let edits = 0;
   let previewed;
+  // All partitions share one dialog, so a late answer must leave it alone once this use of it has ended.
+  let isOpen = true;
   const tried = new Set();
 
   async function plan() {
@@ -30,7 +32,7 @@ export function openPlanner(partition, onStarted) {
       const { path, order } = await wish(partition);
       const split = await post(path, { ...order, dry_run: true });
       if (edit === edits) {
-        previewed = { path, order: pinned(order, split) };
+        previewed = { path, order: pinned(order, split), split };
         show($('#plan'), describe(split));
         form.start.disabled = false;
       }
@@ -44,7 +46,9 @@ export function openPlanner(partition, onStarted) {
     tried.add(JSON.stringify(order));
     const split = await post(previewed.path, order);
     onStarted();
-    if (tried.size > 1 && split.notes.some(note => note.startsWith('an earlier request'))) {
+    if (!isOpen) {
+      toast(`${word(split.kind)} ${split.id} had begun before you cancelled.`);
+    } else if (tried.size > 1 && split.notes.some(note => note.startsWith('an earlier request'))) {
       form.start.disabled = true;
       complain(`An earlier press of Start had begun ${word(split.kind)} ${split.id}, so what you changed since doesn't apply.`);
     } else {
@@ -57,14 +61,18 @@ export function openPlanner(partition, onStarted) {
   form.oninput = event => event.target === form.hold || plan();
   form.onsubmit = event => event.preventDefault();
   form.cancel.onclick = () => dialog.close();
-  form.start.onclick = () => start().catch(failure => complain(failure.message));
-  dialog.onclose = () => edits++;
+  form.start.onclick = () => start().catch(failure =>
+    (isOpen ? complain(failure.message, describe(previewed.split)) : toast(failure.message)));
+  dialog.onclose = () => {
+    edits++;
+    isOpen = false;
+  };
   show($('#plan'), h('p.quiet', 'Asking its owner how the load is spread…'));
   dialog.showModal();
   plan();
 }
 
-const complain = message => show($('#plan'), h('p.bad', message));
+const complain = (message, plan) => show($('#plan'), h('p.bad', message), plan);
 
 async function wish(partition) {
   const kind = form.kind.value;

@@ -10,8 +10,8 @@ let latencies = new Map();
 
 export async function showSplits(splits) {
   const open = splits.filter(split => !split.ended_at_ms);
-  const ended = splits.filter(split => split.ended_at_ms && split.kind !== 'REBALANCE').reverse()
-    .slice(0, ENDED_SPLITS_SHOWN);
+  const ended = splits.filter(split => split.ended_at_ms && split.kind !== 'REBALANCE')
+    .sort((one, other) => other.ended_at_ms - one.ended_at_ms).slice(0, ENDED_SPLITS_SHOWN);
   const asked = open.filter(split => split.kind !== 'REBALANCE');
   const rebalancing = open.length - asked.length;
   await measure(ended);
