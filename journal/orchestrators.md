@@ -14,4 +14,6 @@ Independent testing found three things that no StatefulSet could do: give each p
 | | `/rollz`, which asks the lease holder about redundancy alone, until its first yes | Built. The process shows its own voucher, so it needs no token. |
 
 `OrchestratorIT` founds three secure processes, splits, and then kills and wipes each in turn under a writer, going only by `/rollz`. It takes under a minute on a machine with room.
-Neither founding by a call nor `/rollz` is simulated, since the store's members and the admin API are outside the simulators. The count of copies that `/rollz` goes by is in the log's simulation.
+
+`LogSimulationTest` rolls a restart too, mostly onto empty disks, beside splits and kills. It waits by a model of `/rollz` around the shipped count of copies.
+The endpoint itself, its part about the store's members and founding by a call aren't simulated, since those members and the admin API are outside the simulators. Only `OrchestratorIT` runs them.

@@ -10,6 +10,7 @@ import io.cleave.core.sim.BackgroundFaults;
 import io.cleave.core.sim.Cluster;
 import io.cleave.core.sim.ClusterShape;
 import io.cleave.core.sim.Host;
+import io.cleave.core.sim.Nemesis;
 import io.cleave.core.sim.Operator;
 import io.cleave.core.sim.World;
 import io.cleave.core.table.Member;
@@ -74,6 +75,15 @@ final class LogSimulation {
         return run(new LogSimulation(new World(seed, trace), Setup::drawExpiring), true);
     }
 
+    /** An orchestrator restarts each node in turn, mostly on an empty disk, beside splits and kills. */
+    static void runRolling(long seed, @Nullable Consumer<String> trace) {
+        LogSimulation simulation = new LogSimulation(new World(seed, trace), Setup::draw);
+        simulation.await("the ring is dealt out", simulation.cluster::isAtRest);
+        if (!simulation.setup.hasSmallDisks()) {
+            simulation.roll();
+        }
+    }
+
     private static Reach run(LogSimulation simulation, boolean withRounds) {
         simulation.await("the ring is dealt out", simulation.cluster::isAtRest);
         if (withRounds) {
@@ -97,6 +107,37 @@ final class LogSimulation {
         StorageNemesis nemesis = new StorageNemesis(logs, struck);
         runWithFaults(nemesis);
         requireRecovery(nemesis);
+    }
+
+    private void roll() {
+        cluster.traffic.touchAll();
+        cluster.traffic.start(world.between(100 * MS, 500 * MS), 0);
+        Operator operator = new Operator(cluster, cluster.traffic.topics(), world.between(SECOND, 20 * SECOND));
+        cluster.audit.expectCalmFrom(Long.MAX_VALUE);
+        for (Machine machine : logs.machines()) {
+            await("a restart may go on", this::isSafeToRoll);
+            if (world.chance(0.7)) {
+                machine.beforeNextStart(() -> machine.disk = logs.newDisk());
+            }
+            machine.host.crash();
+            world.runFor(world.between(MS, 3 * SECOND));
+            machine.host.start();
+            if (world.chance(0.3)) {
+                cluster.nemesis.strike(Nemesis.Fault.KILL, world.any(cluster.hosts()), world.between(MS, 3 * SECOND));
+            }
+        }
+        operator.stop();
+        cluster.traffic.stop();
+        cluster.heal();
+        requireRecovery(new StorageNemesis(logs, struck));
+    }
+
+    /** A model of {@code /rollz}, around the shipped count of copies. The store's members aren't simulated. */
+    private boolean isSafeToRoll() {
+        Table table = cluster.store.table();
+        return haveAllJoined()
+                && table.partitions().stream().allMatch(partition -> table.isLive(partition.owner()))
+                && CopyReport.of(logs.audit.allLedgers(), table).problems().isEmpty();
     }
 
     private void runWithFaults(StorageNemesis nemesis) {

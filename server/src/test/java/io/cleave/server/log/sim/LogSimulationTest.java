@@ -42,6 +42,11 @@ class LogSimulationTest {
     }
 
     @Test
+    void aRollThatWaitsForReadinessLosesNothingEvenOnEmptyDisks() throws IOException {
+        Seeds.runAll(200, "mvn -Dquick -pl server -am test -Dtest=LogSimulationTest#aRoll*", LogSimulation::runRolling);
+    }
+
+    @Test
     void aSeedAlwaysTakesTheSameCourse() {
         for (long seed = 0; seed < 20; seed++) {
             List<String> once = new ArrayList<>();
