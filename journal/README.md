@@ -534,6 +534,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Files as people save them were misread](bugs/comment-becomes-a-zone.md) | fixed |
 | [Restarts in waves kept a stuck split open beyond its 210 s](bugs/waves-of-restarts-outlast-the-bound.md) | fixed |
 | [Three commands took a mistake without a clear word](bugs/commands-hide-mistakes.md) | fixed |
+| [A list of revocations in a joined file could be passed over](bugs/joined-revocations-are-dropped.md) | fixed |
 | [The console did other things than it showed](bugs/console-does-other-than-shown.md) | fixed |
 | [Deleting a topic fired the alert for lost records](bugs/deleted-topic-alerts-loss.md) | fixed |
 | [The status counted a drained zone](bugs/drained-zone-still-counts.md) | fixed |

@@ -42,10 +42,11 @@ A node's own clients go the same way, which also serves those that have a home n
 
 ## In the simulation
 
-The decisions were first spread over classes with threads, files and the system's clock. They are now in `core/access`: `ProviderKeys` for signers, fetches and outages, `Proof` for expiry and renewal, `ValidTokens` for the way to a token, and `Admissions` for revocation.
-The cryptography, SASL's messages, SCRAM, lists of revoked certificates and gateways' vouchers stay outside, and only `CredentialsIT` and `IdentitiesIT` run them.
+The decisions were first spread over classes with threads, files and the system's clock. They are now in `core/access`: `ProviderKeys` for signers, fetches and outages, `Proof` for expiry and renewal, `CertificateTrust` for lists of revocations, `ValidTokens` for the way to a token, and `Admissions` for revocation.
+The cryptography, SASL's messages, the reading of files and gateways' vouchers stay outside, and only `CredentialsIT` and `IdentitiesIT` run them.
 
 One seed in eleven of the combined simulation has `CompanyClients`. They log in at any node and renew, while the provider rotates its keys and goes away, an operator changes their tokens, and the usual faults run.
+Others show certificates, whose revocations reach each node at its own time, or log in by SCRAM, with a password that may change between the challenge and its answer.
 It passed at once, so safeguards were taken out in turn, with up to 1,000 seeds, of which 91 have logins. `server/planted-bugs` has the patches.
 
 | without | first seed that failed |
@@ -57,5 +58,13 @@ It passed at once, so safeguards were taken out in turn, with up to 1,000 seeds,
 | a withdrawn key ends its proofs | 71 |
 | another scope ends the account | 16 |
 | a revoked token isn't valid | none, since a revocation also empties the token's scope and identities; `KeysTest` asserts it |
+
+A later trial followed the manual with three processes, whose files all had a byte order mark and Windows' line ends, and whose variables ended in line breaks. No secret was in a log or a data folder afterwards.
+
+| it found | now |
+| --- | --- |
+| [A joined list of revocations could be passed over](bugs/joined-revocations-are-dropped.md). | It is read, or the file is refused. |
+| A key set with a byte order mark let no OAuth client in. | The mark is dropped. |
+| A subject with `organizationIdentifier` was refused, with the advice to write it as it had been written. Java knows few attributes by name, and compares the others' encodings. | The message and the manual name the options of openssl that print every attribute's number and bytes. |
 
 Settings, PEM files, lists of revocations and key sets were also tried as editors save them, in 81 variants. `TRUE` and `AUTO` were refused, and are now taken. A key of an unknown type is passed over, as RFC 7517 asks.

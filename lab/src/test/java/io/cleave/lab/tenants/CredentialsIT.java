@@ -204,6 +204,7 @@ class CredentialsIT {
         for (String joined : List.of(
                 otherPem + new String(pem.getBytes(UTF_16), ISO_8859_1),
                 otherPem + pem.substring(0, 100),
+                otherPem + pem.substring(0, 12),
                 der + otherPem,
                 otherDer + "\n" + der)) {
             Files.writeString(file, joined, ISO_8859_1);

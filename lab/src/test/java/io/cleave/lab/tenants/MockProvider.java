@@ -38,7 +38,8 @@ final class MockProvider implements AutoCloseable {
 
     MockProvider() throws IOException {
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        server.createContext("/keys", call -> answer(call, new JsonWebKeySet(key).toJson()));
+        // As from a file that was saved on Windows.
+        server.createContext("/keys", call -> answer(call, "\uFEFF" + new JsonWebKeySet(key).toJson()));
         server.createContext("/token", call -> {
             String basic = call.getRequestHeaders().getFirst("Authorization").substring("Basic ".length());
             String client = new String(Base64.getDecoder().decode(basic), StandardCharsets.UTF_8).split(":", -1)[0];

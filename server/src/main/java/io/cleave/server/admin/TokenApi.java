@@ -123,7 +123,7 @@ final class TokenApi {
                     : identity;
         } catch (IllegalArgumentException malformed) {
             throw AdminException.invalid(
-                    "write a certificate's subject as 'openssl x509 -noout -subject -nameopt RFC2253' does after 'subject='");
+                    "that subject is malformed, or has an uncommon attribute. Write it as 'openssl x509 -noout -subject -nameopt RFC2253,oid,dump_all' does after 'subject='");
         }
     }
 

@@ -86,7 +86,7 @@ record ConfigSources(Map<String, String> environment) {
             }
             return numbered.group(1);
         }
-        String value = environment.getOrDefault(name, "");
+        String value = environment.getOrDefault(name, "").strip();
         if (value.isEmpty()) {
             throw new ConfigException("%s needs the environment variable %s, which isn't set".formatted(key, name));
         }

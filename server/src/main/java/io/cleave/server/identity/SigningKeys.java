@@ -94,7 +94,7 @@ final class SigningKeys implements AutoCloseable {
     }
 
     private static List<SigningKey> parse(String keySet) throws JoseException {
-        return new JsonWebKeySet(keySet)
+        return new JsonWebKeySet(keySet.replace("\uFEFF", ""))
                 .getJsonWebKeys().stream()
                         .filter(PublicJsonWebKey.class::isInstance)
                         .map(SigningKey::new)

@@ -12,12 +12,17 @@ import java.util.regex.Pattern;
 
 /** Reads files that were joined from several. Java's own reader passes over a block that is indented, or in another encoding. */
 public final class Pem {
+    private static final Pattern UNFINISHED_HEADER = Pattern.compile("\\n-+[A-Z0-9 ]*\\z");
+
     private Pem() {}
 
     /** The bytes of every block with that label. Other blocks and text may lie between them. No complaint quotes the file. */
     public static List<InputStream> blocksIn(String file, String label) throws GeneralSecurityException {
         if (file.indexOf(0) >= 0) {
             throw new GeneralSecurityException("it isn't all PEM, since some of it is binary or UTF-16");
+        }
+        if (UNFINISHED_HEADER.matcher(file).find()) {
+            throw new GeneralSecurityException("it is cut short");
         }
         List<InputStream> found = new ArrayList<>();
         Matcher block = Pattern.compile("BEGIN %1$s-(?:----([A-Za-z0-9+/=\\s]+)-----END %1$s)?".formatted(label))

@@ -64,6 +64,11 @@ class ConfigSourcesTest {
     }
 
     @Test
+    void aVariableThatWasFilledFromAFileMayEndInALineBreak() {
+        assertThat(Config.read(file, Map.of("HOSTNAME", "cleave-1\r\n")).advertisedHost()).isEqualTo("cleave-1.cleave");
+    }
+
+    @Test
     void whatCouldGiveAProcessTheWrongIdentityIsRefused() {
         Map.of(
                         Map.<String, String>of(), "HOSTNAME, which isn't set",
