@@ -65,7 +65,8 @@ class ConfigSourcesTest {
 
     @Test
     void aVariableThatWasFilledFromAFileMayEndInALineBreak() {
-        assertThat(Config.read(file, Map.of("HOSTNAME", "cleave-1\r\n")).advertisedHost()).isEqualTo("cleave-1.cleave");
+        assertThat(Config.read(file, Map.of("HOSTNAME", "cleave-1\r\n")).advertisedHost())
+                .isEqualTo("cleave-1.cleave");
     }
 
     @Test
