@@ -95,11 +95,7 @@ class ConsumerProtocolTest {
     void oneThatItHasUnsubscribedFromAndNeverBeginsGoesInTheEnd() {
         Member member = new Member("member", "");
         Member next = new Member("next", "");
-        while (member.partitions().isEmpty()) {
-            pass(200);
-            member.beatWith(Map.of());
-        }
-        ask(new ConsumerBeat(ID, member.sender(member.epoch), CLIENT, List.of(), null, List.of(), null, null));
+        unsubscribeOnceOffered(member);
 
         List<Integer> shares = new ArrayList<>();
         for (int second = 0; second < 19; second++) {
@@ -117,11 +113,7 @@ class ConsumerProtocolTest {
     void alsoInAGroupThatKeepsMoving() {
         Member member = new Member("member", "");
         Member next = new Member("next", "");
-        while (member.partitions().isEmpty()) {
-            pass(200);
-            member.beatWith(Map.of());
-        }
-        ask(new ConsumerBeat(ID, member.sender(member.epoch), CLIENT, List.of(), null, List.of(), null, null));
+        unsubscribeOnceOffered(member);
 
         for (int second = 0; second < 60; second++) {
             if (second % 10 == 0) {
@@ -405,6 +397,14 @@ class ConsumerProtocolTest {
     }
 
     /** Returns the first. */
+    private void unsubscribeOnceOffered(Member member) {
+        while (member.partitions().isEmpty()) {
+            pass(200);
+            member.beatWith(Map.of());
+        }
+        ask(new ConsumerBeat(ID, member.sender(member.epoch), CLIENT, List.of(), null, List.of(), null, null));
+    }
+
     private Member settled(Member... members) {
         for (int round = 0; round < 12; round++) {
             for (Member member : members) {

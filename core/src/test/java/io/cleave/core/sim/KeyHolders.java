@@ -7,7 +7,6 @@ import io.cleave.core.access.Admissions;
 import io.cleave.core.access.CertificateTrust;
 import io.cleave.core.access.Identity;
 import io.cleave.core.access.Proof;
-import io.cleave.core.access.Quota;
 import io.cleave.core.access.Token;
 import io.cleave.core.access.UnprovenException;
 import io.cleave.core.access.ValidTokens;
@@ -26,22 +25,11 @@ import java.util.function.Consumer;
 final class KeyHolders {
     private record Connection(Token token, Identity identity, int serial, Optional<Proof> proof) {}
 
-    private final class Account implements Admissions.Account {
-        final List<Connection> connections = new ArrayList<>();
-
-        @Override
-        public void limitTo(Quota quota) {}
-
-        @Override
-        public void end() {
-            open.removeAll(connections);
-        }
-    }
-
     private final NodeHost host;
     private final World world;
-    private final Admissions<Account> admissions = new Admissions<>(token -> new Account());
     private final List<Connection> open = new ArrayList<>();
+    private final Admissions<SimulatedAccount<Connection>> admissions =
+            new Admissions<>(token -> new SimulatedAccount<>(open));
     private Set<Integer> revoked;
 
     /** @param published the serial numbers that the company has revoked, which reach this node's file late */
@@ -84,8 +72,7 @@ final class KeyHolders {
     private void enter(Identity identity, int serial, Optional<Proof> proof, Consumer<Token> admitted) {
         tokens().allowing(List.of(identity)).ifPresent(token -> {
             Connection connection = new Connection(token, identity, serial, proof);
-            admissions.admit(token).orElseThrow().connections.add(connection);
-            open.add(connection);
+            admissions.admit(token).orElseThrow().add(connection);
             admitted.accept(token);
         });
     }

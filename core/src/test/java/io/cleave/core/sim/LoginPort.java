@@ -7,7 +7,6 @@ import io.cleave.core.access.Admissions;
 import io.cleave.core.access.Proof;
 import io.cleave.core.access.ProviderKeys;
 import io.cleave.core.access.ProviderKeys.Signed;
-import io.cleave.core.access.Quota;
 import io.cleave.core.access.Token;
 import io.cleave.core.access.UnprovenException;
 import io.cleave.core.access.ValidTokens;
@@ -64,25 +63,14 @@ final class LoginPort {
         }
     }
 
-    private final class Account implements Admissions.Account {
-        final List<Connection> connections = new ArrayList<>();
-
-        @Override
-        public void limitTo(Quota quota) {}
-
-        @Override
-        public void end() {
-            open.removeAll(connections);
-        }
-    }
-
     final NodeHost host;
     private final World world;
     private final IdentityProvider provider;
     private final int life;
     private final ProviderKeys<Integer> keys;
-    private final Admissions<Account> admissions = new Admissions<>(token -> new Account());
     private final List<Connection> open = new ArrayList<>();
+    private final Admissions<SimulatedAccount<Connection>> admissions =
+            new Admissions<>(token -> new SimulatedAccount<>(open));
 
     // The node's disk keeps these.
     private List<Integer> fetched;
@@ -114,8 +102,7 @@ final class LoginPort {
                 proven -> proven.ifPresent(proof -> tokens().allowing(proof.identities())
                         .ifPresent(token -> {
                             Connection connection = new Connection(token, shown, proof);
-                            admissions.admit(token).orElseThrow().connections.add(connection);
-                            open.add(connection);
+                            admissions.admit(token).orElseThrow().add(connection);
                             admitted.accept(connection);
                         })));
     }
