@@ -57,6 +57,7 @@ It passed at once, so safeguards were taken out in turn, with up to 1,000 seeds,
 | a disallowed identity ends the account | 49 |
 | a withdrawn key ends its proofs | 71 |
 | another scope ends the account | 16 |
+| a new list of revocations is heeded at once | 5 |
 | a revoked token isn't valid | none, since a revocation also empties the token's scope and identities; `KeysTest` asserts it |
 
 A later trial followed the manual with three processes, whose files all had a byte order mark and Windows' line ends, and whose variables ended in line breaks. No secret was in a log or a data folder afterwards.

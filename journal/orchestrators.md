@@ -15,5 +15,5 @@ Independent testing found three things that no StatefulSet could do: give each p
 
 `OrchestratorIT` founds three secure processes, splits, and then kills and wipes each in turn under a writer, going only by `/rollz`. It takes under a minute on a machine with room.
 
-`LogSimulationTest` rolls a restart too, mostly onto empty disks, beside splits and kills. It waits by a model of `/rollz` around the shipped count of copies.
+`LogSimulationTest` rolls a restart too, mostly onto empty disks, beside splits and kills. It waits by a model of `/rollz` around the shipped count of copies. Without that count, 13 of the first 82 seeds fail.
 The endpoint itself, its part about the store's members and founding by a call aren't simulated, since those members and the admin API are outside the simulators. Only `OrchestratorIT` runs them.

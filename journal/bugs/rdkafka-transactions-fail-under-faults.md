@@ -23,4 +23,4 @@ That news counts only if it names the connection of the producer's last served r
 It is sent once, and older builds drop it. The failure thus remains where the addition is lost with its node or connection, or where the producer had connected anew to the former owner. A `flush` before the abort waits for the addition.
 
 **Tests.** `AbortFault.ITS_ADDITION_IS_LOST` plays a lost addition against Kafka, nodes and a gateway. `AbortInAMoveIT` has the move with librdkafka, and `RefusedAdditionTest` the late copy.
-Half of the simulations' producers of the old protocol now connect directly, and some repeat their commits.
+Half of the simulations' producers of the old protocol now connect directly, and some repeat their commits. With both guards removed the scripted tests fail, but 200 random seeds don't.

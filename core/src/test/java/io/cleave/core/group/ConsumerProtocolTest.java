@@ -396,7 +396,6 @@ class ConsumerProtocolTest {
         }
     }
 
-    /** Returns the first. */
     private void unsubscribeOnceOffered(Member member) {
         while (member.partitions().isEmpty()) {
             pass(200);
@@ -405,6 +404,7 @@ class ConsumerProtocolTest {
         ask(new ConsumerBeat(ID, member.sender(member.epoch), CLIENT, List.of(), null, List.of(), null, null));
     }
 
+    /** Returns the first. */
     private Member settled(Member... members) {
         for (int round = 0; round < 12; round++) {
             for (Member member : members) {

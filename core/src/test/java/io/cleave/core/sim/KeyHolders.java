@@ -58,7 +58,7 @@ final class KeyHolders {
     /** The token may change between the challenge and its answer. */
     void logInByScram(String user, Identity password, Runnable admitted) {
         Identity verifier = tokens().scramVerifiers().get(user);
-        if (password.equals(verifier)) {
+        if (verifier != null && verifier.equals(password)) {
             host.after(
                     world.between(MS, 2 * SECOND),
                     () -> enter(verifier, -1, Optional.empty(), token -> {
