@@ -127,8 +127,19 @@ So the command still ends with FAILED. The second run also said that a group had
 **Independent testing** then ran about 36,000 transactions in both protocols and with kafkajs and librdkafka, with 8,000 requests of zombies, 66 faults, 10 full restarts and 520 changes of the ring, while compaction, expiry and deletions ran.
 Nothing was lost, torn, unfenced or aborted by a failover. It found that [kafkajs read aborted records](bugs/kafkajs-reads-aborted-records.md), and one of its four runs came after that was fixed. It covered neither TLS, zones, restores nor an upgrade.
 
-**Plain appends** have not been timed with and without the switch. An append read it only if it named a transactional id, and `AppendCostIT`, which limits an append's wake-ups, system calls and allocation, passes with it on.
-`workloads/extra/compare a8657150 08b3ff91 --workloads workloads/hot-split.yaml` would time them.
+**Plain appends** are no slower, as far as three alternated runs can show. These compare the commit that turned transactions on with its parent, on 32 cores that ran nothing else, with
+`workloads/extra/measure workloads/hot-split.yaml --set warmup=15s duration=20s at=12s history=1`. That times the switch, and not the transactions' code, which both commits have.
+
+| transactions | CPU withheld, s | median, ms | p99, ms | worst second, ms | servers' cores |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| off, a8657150 | 503 | 53.8 | 709 | 172 | 6.70 |
+| on, 08b3ff91 | 2 | 2.75 | 8.1 | 12.2 | 6.81 |
+| off | 4 | 2.77 | 8.4 | 14.0 | 6.51 |
+| on | 2 | 2.51 | 7.7 | 9.9 | 6.40 |
+| off | 39 | 4.19 | 16.1 | 17.4 | 6.88 |
+| on | 126 | 3.44 | 30.2 | 43.0 | 6.79 |
+
+The host disturbed three of them. An append had read the switch only if it named a transactional id, so no difference was expected.
 
 ## With everything else
 
