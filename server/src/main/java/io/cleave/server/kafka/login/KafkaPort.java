@@ -129,6 +129,11 @@ public final class KafkaPort implements AutoCloseable {
         sockets.close(ChannelMatchers.isServerChannel()).awaitUninterruptibly(2, TimeUnit.SECONDS);
     }
 
+    /** Closes every connection too. It may listen again afterwards, but an attempt at once can fail. */
+    public void stopListening() {
+        sockets.close().awaitUninterruptibly(2, TimeUnit.SECONDS);
+    }
+
     /** Whether no more than so many connections are in use. If more are, it counts as refusing clients. */
     public boolean hasAtMostInUse(int most) {
         boolean hasRoom = connections.get() - budgets.idle().count() <= most;
