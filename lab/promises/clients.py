@@ -1,6 +1,7 @@
 """Every supported client writes and reads while partitions move. Each producer has a topic of three partitions or writes through a carrier, and a
 group of each client reads two topics and the feed. Without faults nothing may be lost, repeated, reordered, refused or rebalanced."""
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -11,6 +12,7 @@ from pathlib import Path
 import confluent_kafka
 
 import clients_check
+import control
 import wire
 from clients_check import FEED, WATCHED, home_of
 from faults import Faults
@@ -18,7 +20,8 @@ from record import Event, Findings, Log, by_kind, events, judge
 from rig import JVM, Cluster, need, now, until
 
 DEFAULTS = {"seconds": "0", "every": "1", "nodes": "5", "zones": "0", "via": "nodes", "topics": "5000", "heap": "512m", "age": "", "set": "", "jvm": "",
-            "watchers": "8", "plant": "", "faults": "kill,pause,cut,deaf,mute,link,lossy,midmove,heirs,everything,disk,roll,flooded,narrow,stutter"}
+            "machines": "0", "watchers": "8", "plant": "",
+            "faults": "kill,pause,cut,deaf,mute,link,lossy,midmove,heirs,everything,disk,roll,flooded,narrow,stutter"}
 HERE = Path(__file__).parent
 KINDS = {"java": "default acks1 acks0 carrier transactions", "rdkafka": "default idempotent acks0 carrier", "python": "default acks0",
          "kafkajs": "default acks0", "sarama": "default acks0"}
@@ -48,6 +51,14 @@ class Loads(Faults):
         """A flood, and in it a fault that relief or a hand-over has to deal with."""
         self.flood()
         self.one_of("stutter", "narrow", "roll", "heirs", "midmove", "pause")
+        self.ebb()
+
+    def relaying(self) -> None:
+        """A flood, and in it faults at any node, which is then the owner or one of its relays."""
+        self.flood()
+        for _ in range(3):
+            self.one_of("kill", "pause", "cut", "deaf", "mute", "link", "midmove")
+            self.cluster.heal()
         self.ebb()
 
     def freeze(self) -> None:
@@ -137,6 +148,11 @@ def recorded(kind: str) -> list[Event]:
     return by_kind(events(f'"{kind}"'))[kind]
 
 
+def relayed(cluster: Cluster) -> int:
+    pages = (until(lambda: node.page("metrics"), 5) or "" for node in cluster.nodes)
+    return sum(int(float(count)) for page in pages for count in re.findall(r"^cleave_relay_wait_seconds_count (\S+)", page, re.M))
+
+
 def has_caught_up(cluster: Cluster) -> bool:
     logs = read_all(cluster)
     seen = {(event["who"], event["t"], event["p"], event["o"]) for event in recorded("seen")}
@@ -146,7 +162,7 @@ def has_caught_up(cluster: Cluster) -> bool:
 
 def play(options: dict[str, str]) -> Findings:
     log, settings = Log("rig"), "repair.delay=10s\n" + options["set"].replace(",", "\n")
-    cluster = Cluster(options["checkout"], log, int(options["nodes"]), settings, int(options["zones"]))
+    cluster = Cluster(options["checkout"], log, int(options["nodes"]), settings, int(options["zones"]), machines=int(options["machines"]))
     for node in cluster.nodes:
         node.jvm = f"{JVM} -Xmx{options['heap']} -XX:SoftMaxHeapSize=64m {options['jvm']}"
     cluster.found(by_command="rollz" in options["faults"])
@@ -163,12 +179,17 @@ def play(options: dict[str, str]) -> Findings:
     log("begin", reads=READS, producers=PRODUCERS)
     Path("write").touch()
     time.sleep(5)
+    witness = control.Witness(cluster, WATCHED)
     faults.keep_moving(float(options["every"]))
     faults.play(options["faults"], int(options["seconds"]))
     faults.ebb()
     faults.moving = False
     cluster.expect_health("the faults")
     os.remove("write")
+    witness.editing = False
+    witness.await_splits()
+    if "relay.above" in settings:
+        print(need(relayed(cluster), "nothing went through a relay"), "requests went through the relays that are still running")
     if not until(lambda: len(recorded("done")) == len([*PRODUCERS, "flood", "crowd"]), 150, 3):
         log("wrong", what="a producer never finished", finished=[done["who"] for done in recorded("done")])
     until(lambda: has_caught_up(cluster), 120, 5)

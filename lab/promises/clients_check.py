@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from itertools import accumulate
 
+import control
 from record import Event, Findings, by_kind
 
 FEED, WATCHED, TRANSACTION = "s._all", "java-default", 6
@@ -109,6 +110,7 @@ def check(record: list[Event]) -> Findings:
     for earlier, later in zip(orders, orders[1:]):
         if later["id"] <= earlier["id"]:
             found["the table went back: a ring change got an earlier one's id"].append(later)
+    control.check(kinds, found)
     check_feed(logs, found)
     check_groups(kinds, logs, is_calm, found)
     check_watchers(kinds, logs[WATCHED, 0], found)
@@ -129,6 +131,7 @@ def summarize(record: list[Event]) -> None:
     print("joins:", dict(Counter(event["who"] for event in kinds["join"])), "errors:", dict(Counter(event["who"] for event in kinds["error"])))
     print(len(kinds["watched"]), "live reads;", sum(topic["acked"] for topic in kinds["flooded"]), "appends of Cleave's client;",
           sum(reader["to"] for reader in kinds["followed"]), "records read by the crowd")
+    control.summarize(kinds)
 
 
 def spoil(kind: str, change: Callable[[Event], Event], **fields: object) -> Callable[[list[Event]], object]:
@@ -160,4 +163,4 @@ PLANTS = {f"{who}: lost": spoil("final", drop_first, t=home_of(who, 1)[0], p=hom
     "a live reader got a stale end": spoil("watched", lambda read: {"records": [], "end": read["o"], "t0": read["at"] + 10}),
     "Cleave's client: failed, lost or misplaced": spoil("flooded", lambda topic: {"read": topic["read"] - 1}),
     "one of a crowd of readers got a wrong record, or not all": spoil("followed", lambda reader: {"to": reader["to"] - 1}),
-}
+} | control.PLANTS

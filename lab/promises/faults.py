@@ -124,6 +124,27 @@ class Faults:
             heir.stop()
             heir.start()
 
+    def machine(self) -> None:
+        """All nodes of one machine are killed, frozen or cut off together. Its spare nodes are struck with its owners."""
+        hosts, how = self.random.choice(self.cluster.machines), self.random.choice(("kill", "pause", "cut"))
+        self.note(how, "the machine of", hosts[0])
+        if how == "cut":
+            for node in self.cluster.nodes:
+                node.drop_from(*(other.ip for other in self.cluster.nodes if (other in hosts) != (node in hosts)))
+        else:
+            for host in hosts:
+                host.send(signal.SIGSTOP)
+        for host in hosts * (how == "kill"):
+            host.stop()
+        time.sleep(self.random.choice((3, 8, 15)))
+        for host in hosts:
+            host.send(signal.SIGCONT)
+            host.start()
+
+    def gateway(self) -> None:
+        """The gateway is killed, paused, or cut off from one node."""
+        getattr(self, self.random.choice(("kill", "pause", "link")))(self.cluster.gateway)
+
     def everything(self) -> None:
         self.note("kill all")
         self.cluster.halt()

@@ -109,6 +109,31 @@ def alter(topic: str, key: str, value: object) -> Request:
     return Request(44, 0, body, lambda answer: {"e": answer.number("iih")})
 
 
+def partitions(topic: str) -> Request:
+    """Doesn't create the topic."""
+    def parse(answer: Reader) -> Answer:
+        for _ in range(answer.number("ii")):
+            answer.after_name("i", "i")
+            answer.text()
+        answer.text()
+        error = answer.number("iih")
+        return {"e": error, "partitions": answer.after_name("", "bi")[1]}
+    return Request(3, 4, array([text(topic)]) + b"\0", parse)
+
+
+def coordinator(group: str) -> Request:
+    return Request(10, 0, text(group), lambda answer: {"e": answer.fields("hi")[0], "at": (answer.text(), answer.number("i"))})
+
+
+def commit(group: str, topic: str, offset: int) -> Request:
+    body = text(group) + struct.pack(">i", -1) + text("") + struct.pack(">q", -1) + one(topic, "iqh", 0, offset, 0)
+    return Request(8, 2, body, lambda answer: {"e": answer.after_name("i", "iih")[2]})
+
+
+def committed(group: str, topic: str) -> Request:
+    return Request(9, 1, text(group) + one(topic, "i", 0), lambda answer: {"o": answer.after_name("i", "iiq")[2], "e": answer.after_name("", "h")[0]})
+
+
 class Connection:
     def __init__(self, address: Address, tls: ssl.SSLContext | None = None) -> None:
         self.socket = socket.create_connection(address, 2)
