@@ -1,5 +1,7 @@
 """The record: one JSON event a line, in a file for each writer, with the machine's monotonic time."""
 import json
+import multiprocessing
+import os
 import threading
 import time
 from collections import defaultdict
@@ -9,6 +11,7 @@ from typing import Any
 
 Event = dict[str, Any]
 Findings = dict[str, list[Event]]
+CHECKS_AT_ONCE = 4
 
 
 class Log:
@@ -41,11 +44,19 @@ def judge(check: Callable[[list[Event]], Findings], plants: dict[str, Callable[[
     for event in record:
         if event["k"] == "wrong":
             found.setdefault(event["what"], []).append(event)
-    for rule, plant in plants.items():
-        spoilt = [dict(event) for event in record]
-        plant(spoilt)
-        if len(check(spoilt).get(rule, [])) <= len(found.get(rule, [])):
-            found.setdefault("the check missed a planted fault", []).append({"rule": rule})
+
+    def spoil_and_check(rule: str) -> None:
+        plants[rule](record)
+        os._exit(len(check(record).get(rule, [])) <= len(found.get(rule, [])))
+    # A forked process has its own copy of the record.
+    copies = [multiprocessing.get_context("fork").Process(target=spoil_and_check, args=(rule,), name=rule) for rule in plants]
+    for first in range(0, len(copies), CHECKS_AT_ONCE):
+        for copy in copies[first:first + CHECKS_AT_ONCE]:
+            copy.start()
+        for copy in copies[first:first + CHECKS_AT_ONCE]:
+            copy.join()
+            if copy.exitcode:
+                found.setdefault("the check missed a planted fault", []).append({"rule": copy.name})
     kinds = by_kind(record)
     print(sum(bool(order["id"]) for order in kinds["order"]), "ring changes;", len(plants), "faults planted in the record")
     print("faults:", "; ".join(event["what"] for event in kinds["fault"]))
