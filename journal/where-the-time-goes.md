@@ -2,6 +2,10 @@
 
 This file gets a table for the main job at full size before each round of speed work, and after each big change. The newest comes first.
 
+## The round's last code
+
+**The question.** What are the main job's figures on 62df292, in three runs that alternate with dd0c27e's on the same machines? And those of the four failures, the ramp and a thousand nodes?
+
 ## Without the spares that a burst called up
 
 **The question.** Writing the topics' history called up to 28 spares up, which then had to be filled. Do the background moves end without that? And what gives way first in the ramp, in `dense.yaml`, at four times its load, and among a thousand nodes?
