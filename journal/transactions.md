@@ -41,6 +41,9 @@ The simulation missed librdkafka's pipelining, since its producers were written 
 **Kafka 4.4** was asked 11 requests from 3 senders in 9 states. The first run differed only in repeats of EndTxn. Three of those differences had no reason, and were removed.
 `TransactionScript` lists the rest. Kafka commits the next transaction when an old client's EndTxn arrives late. It also gives an old request that it can't verify either of two errors, by chance.
 
+That comparison once failed on four cores with a load of 166, when a raw transactional batch got `NOT_LEADER_OR_FOLLOWER`. The ring hadn't changed, and a node gave Java's producer the same answer three times in that run.
+A participant sends a first write back when its grant takes over 250 ms, and the machine stalled for up to 416 ms. Every client repeats such a write, so the script now does too, twice at most.
+
 **The last epoch.** An id's epoch was raised to 32,700 by fencing it, and Java's producer then made 300 transactions. It went on under a new id, and a committed reader got exactly the 257 that were committed. Nobody made 70,000 real commits.
 
 ## Measurements

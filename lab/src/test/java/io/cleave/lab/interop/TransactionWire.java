@@ -150,8 +150,10 @@ record TransactionWire(String id, RawClient client) implements AutoCloseable {
         var request = RawClient.produceRequest(to.topic(), batch)
                 .setTransactionalId(id)
                 .setTimeoutMs(30_000);
-        return errorOf(() -> RawClient.onlyAnswer(to.client().call(request, new ProduceResponseData(), adds ? 12 : 9))
-                .errorCode());
+        return errorOfWrite(
+                Errors.NOT_LEADER_OR_FOLLOWER,
+                () -> RawClient.onlyAnswer(to.client().call(request, new ProduceResponseData(), adds ? 12 : 9))
+                        .errorCode());
     }
 
     /** @param adds whether it uses a version that adds the group to the transaction */
@@ -164,13 +166,15 @@ record TransactionWire(String id, RawClient client) implements AutoCloseable {
                 .setTopics(List.of(new TxnOffsetCommitRequestTopic()
                         .setName(topic)
                         .setPartitions(List.of(new TxnOffsetCommitRequestPartition()))));
-        return errorOf(() -> to.client()
-                .call(request, new TxnOffsetCommitResponseData(), adds ? 5 : 3)
-                .topics()
-                .get(0)
-                .partitions()
-                .get(0)
-                .errorCode());
+        return errorOfWrite(
+                Errors.NOT_COORDINATOR,
+                () -> to.client()
+                        .call(request, new TxnOffsetCommitResponseData(), adds ? 5 : 3)
+                        .topics()
+                        .get(0)
+                        .partitions()
+                        .get(0)
+                        .errorCode());
     }
 
     DescribeTransactionsResponseData.TransactionState describe() throws IOException {
@@ -201,6 +205,15 @@ record TransactionWire(String id, RawClient client) implements AutoCloseable {
                 .setProducerId(producer.id())
                 .setProducerEpoch((short) producer.epoch())
                 .setCommitted(commits);
+    }
+
+    /** A node sends a transaction's first write back if its coordinator takes over 250 ms. A third refusal is the answer. */
+    private static Errors errorOfWrite(Errors sentBack, Callable<Short> call) {
+        Errors error = errorOf(call);
+        for (int retry = 0; retry < 2 && error == sentBack; retry++) {
+            error = errorOf(call);
+        }
+        return error;
     }
 
     private static Errors errorOf(Callable<Short> call) {
