@@ -173,9 +173,22 @@ With the heat spread out and no split open, a second's p99 was 43 to 430 ms. The
 But the run with the fewest splits had the worst second of all four, at the top of its first burst, and the one with the quickest ordinary seconds had its first heat in 16 pieces. So finer pieces seem to be more even.
 Keeping a climbing piece off the owners of pieces half as large would delay the split of one that climbs alone. We didn't build that, since we couldn't time it.
 
+## `slow-owner`, to its end
+
+It ran once, on a machine of 32 cores whose other programs took 23, so that a second's p99 was up to 122 ms before any fault. It kept every promise, and the paced split went on to its end at its new source.
+
+| | limit | measured |
+| --- | ---: | ---: |
+| worst second's p99, ms | 300 | **631** at the throttle, and 261 at the delay |
+| longest wait, ms | 500 | **754** |
+| time until normal, s | 2 | **2.08** |
+
+**The time to notice is in the way.** The parent passed to another node 1.06 s after its link was throttled, and the hot piece's move began 0.9 s after the delay did. Only the two seconds after each fault were bad.
+Each hand-over must itself cross the slow link, and the second took 1.3 s. We left the proofs as they are, since the same run moved or split the hot range three times in its warm-up for the machine's own noise.
+
 ## What is left
 
-- `slow-owner` and the ramp's busiest topic haven't been timed. The first needs tunnels, and the only machine that has them was too busy.
+- `slow-owner` hasn't run on an idle machine, and the ramp's busiest topic hasn't been timed.
 - The CI workloads still run with relief off. Turning it on is one argument in `CiWorkloads`, but they haven't run with it.
 - Relays begin at a fixed rate, and not by measured headroom.
 - At full size, one machine's eight nodes were evicted after a stall of half a second.
