@@ -10,6 +10,6 @@ An application would have done the work again.
 **Cause.** [An earlier fix](abort-overtakes-addition.md) accepted any abort of librdkafka's when nothing was open. It assumed that this client never aborts what it may have committed, which is false after local errors such as that one.
 
 **Fix.** Such an abort is accepted only if its own connection has carried an addition since its last EndTxn, which shows that it is about a new transaction. Any other gets Kafka's `INVALID_TXN_STATE`.
-The price is that a hasty abort stops librdkafka, as on Kafka, if its addition was lost. The coordinator gets the same bytes in both cases, unless [a former owner tells it of the addition](rdkafka-transactions-fail-under-faults.md).
+The price is that a hasty abort stops librdkafka, as on Kafka, if its addition was refused by a coordinator that has just moved. The new coordinator gets the same bytes in both cases.
 
 **Test.** `LateTransactionScript` aborts after a commit over the same connection, an older one and a new one, and compares nodes and a gateway with Kafka.

@@ -22,14 +22,6 @@ final class TransactedMapper {
             proto.getInquiriesBuilder()
                     .setId(inquiries.id())
                     .addAllErrands(map(inquiries.errands(), TransactedMapper::toProto));
-        } else if (message instanceof Transacted.Begun begun) {
-            proto.getBegunBuilder()
-                    .setHash(begun.hash())
-                    .setRingVersion(begun.ringVersion())
-                    .setProducer(begun.producer())
-                    .setEpoch(begun.epoch())
-                    .setServer(begun.server())
-                    .setBeganAt(begun.beganAt());
         } else if (message instanceof Transacted.Replies replies) {
             proto.getRepliesBuilder()
                     .setId(replies.id())
@@ -57,7 +49,6 @@ final class TransactedMapper {
                         proto.getReplies().getId(),
                         proto.getReplies().getRingVersion(),
                         map(proto.getReplies().getRepliesList(), TransactedMapper::fromProto));
-            case BEGUN -> fromProto(proto.getBegun());
             case KIND_NOT_SET -> throw new UnknownCaseException("transaction's message");
         };
     }
@@ -110,16 +101,6 @@ final class TransactedMapper {
 
     private static Transacted.Inquiry fromProto(TransactedProto.Transacted.Inquiry proto) {
         return new Transacted.Inquiry(proto.getHash(), proto.getProducer(), proto.getSerial(), proto.getParticipant());
-    }
-
-    private static Transacted.Begun fromProto(TransactedProto.Transacted.Begun proto) {
-        return new Transacted.Begun(
-                proto.getHash(),
-                proto.getRingVersion(),
-                proto.getProducer(),
-                proto.getEpoch(),
-                proto.getServer(),
-                proto.getBeganAt());
     }
 
     private static TransactedProto.Transacted.Reply toProto(Transacted.Reply reply) {

@@ -198,8 +198,6 @@ public final class Owner implements Logs.Listener {
             transactors.receive(from, enlists);
         } else if (message instanceof Transacted.Inquiries inquiries) {
             transactors.receive(from, inquiries);
-        } else if (message instanceof Transacted.Begun begun) {
-            transactors.receive(begun);
         }
     }
 

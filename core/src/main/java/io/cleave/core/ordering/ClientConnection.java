@@ -41,11 +41,7 @@ public record ClientConnection(long client, long server, long beganAt, Route rou
     }
 
     public boolean isSameAs(ClientConnection other) {
-        return is(other.server, other.beganAt);
-    }
-
-    public boolean is(long toServer, long since) {
-        return server == toServer && beganAt == since;
+        return server == other.server && beganAt == other.beganAt;
     }
 
     /**

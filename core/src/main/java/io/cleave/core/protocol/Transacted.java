@@ -27,16 +27,6 @@ public sealed interface Transacted extends Message {
 
     record Inquiries(long id, List<Inquiry> errands) implements Transacted {}
 
-    /**
-     * From a node that has refused a producer's addition, to the id's owner: the producer is done with its last transaction. It isn't
-     * answered or repeated. Without it, an abort of the new one is refused as if it were about the last.
-     *
-     * @param ringVersion the sender's, in which it isn't the owner
-     * @param server with {@code beganAt}, the connection that the addition came over, as in {@code ClientConnection}
-     */
-    record Begun(long hash, long ringVersion, long producer, int epoch, long server, long beganAt)
-            implements Transacted {}
-
     enum Verdict {
         OK,
         /** The item isn't served by this node, or can't decide yet. */

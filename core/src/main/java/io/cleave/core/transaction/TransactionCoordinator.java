@@ -135,21 +135,6 @@ public final class TransactionCoordinator {
                         : Verdict.UNLISTED);
     }
 
-    /**
-     * The new transaction counts as aborted until it is opened. Opening it here would fence a producer that drops it without a word.
-     * Any request that was served after the refused one came over another connection, and has made this one void.
-     */
-    public void learn(Transacted.Begun begun) {
-        editor.startAfreshIfLost();
-        LastEnd aborted = new LastEnd(new ProducerEpoch(begun.producer(), begun.epoch()), Ending.ABORTED);
-        if (transactor.open == null
-                && standingOf(aborted.asker()) == TransactionError.NONE
-                && transactor.connection.is(begun.server(), begun.beganAt())
-                && !transactor.lastEnd.equals(aborted)) {
-            editor.end(aborted);
-        }
-    }
-
     public TransactorView describe() {
         editor.finishIfDelivered();
         return transactor.view(true);

@@ -12,17 +12,9 @@ public sealed interface TransactionRequest {
     /** @param producer what the producer has had, or none for a new one, which fences all earlier ones */
     record Init(String transactionalId, ProducerEpoch producer, int timeoutMs) implements TransactionRequest {}
 
-    /**
-     * Only the old protocol has it. Under KIP-890 the participants add themselves.
-     *
-     * @param mayBeDropped whether an abort may take the place of its repeat. Only for a connection that no other node ever serves.
-     */
-    record Add(String transactionalId, ProducerEpoch producer, List<Participant> participants, boolean mayBeDropped)
-            implements TransactionRequest {
-        public Add(String transactionalId, ProducerEpoch producer, List<Participant> participants) {
-            this(transactionalId, producer, participants, false);
-        }
-    }
+    /** Only the old protocol has it. Under KIP-890 the participants add themselves. */
+    record Add(String transactionalId, ProducerEpoch producer, List<Participant> participants)
+            implements TransactionRequest {}
 
     /** @param raisesEpoch as under KIP-890 */
     record End(String transactionalId, ProducerEpoch producer, boolean commits, boolean raisesEpoch)

@@ -2,17 +2,13 @@ package io.cleave.core.sim;
 
 import io.cleave.core.ordering.Attempt;
 import io.cleave.core.ordering.ClientConnection;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A client's connection to a gateway, with one request under way at a time. After a timeout or a refusal as late, the client repeats the request over a new
  * connection. The earlier copy may still reach whoever is then the owner.
- *
- * <p>A direct one leads to one node instead, until that fails a request, as librdkafka's connection to its coordinator does.
  */
 final class TransactionLink {
     interface Request<R> {
@@ -23,19 +19,12 @@ final class TransactionLink {
     private final Cluster cluster;
     private final World world;
     private final long client;
-    private final boolean isDirect;
     private long beganAt;
-    private @Nullable NodeHost dialled;
 
     /** Counts the attempts, so that the answer to one that was given up is dropped. */
     private int turn;
 
     TransactionLink(Cluster cluster, long client) {
-        this(cluster, client, false);
-    }
-
-    TransactionLink(Cluster cluster, long client, boolean isDirect) {
-        this.isDirect = isDirect;
         this.cluster = cluster;
         this.client = client;
         world = cluster.world;
@@ -48,8 +37,6 @@ final class TransactionLink {
 
     <R> void insist(long hash, Request<R> request, Request<R> repeat, Predicate<R> isRetriable, Consumer<R> answer) {
         int own = ++turn;
-        dialled = isDirect && dialled == null ? ownerOf(hash) : dialled;
-        NodeHost direct = dialled;
         long began = beganAt;
         Consumer<Optional<R>> ended = result -> {
             if (turn != own) {
@@ -62,8 +49,7 @@ final class TransactionLink {
             }
             world.after(world.between(World.MS, 100 * World.MS), () -> {
                 if (turn == pause) {
-                    dialled = isDirect ? ownerOf(hash) : null;
-                    beganAt = result.isEmpty() || !Objects.equals(dialled, direct) ? world.now() : beganAt;
+                    beganAt = result.isEmpty() ? world.now() : beganAt;
                     insist(hash, repeat, isRetriable, answer);
                 }
             });
@@ -71,7 +57,8 @@ final class TransactionLink {
         world.after(world.between(50 * World.MS, 2 * World.SECOND), () -> ended.accept(Optional.empty()));
         boolean isHeldUp = cluster.nemesis.isAtWork() && world.chance(0.05);
         world.after(isHeldUp ? world.between(50 * World.MS, 4 * World.SECOND) : 0, () -> {
-            NodeHost node = direct == null ? ownerOf(hash) : direct;
+            NodeHost node =
+                    cluster.hostOf(cluster.store.table().partitionOf(hash).owner());
             node.call(broker -> request.put(
                     node,
                     attemptAt(node, began),
@@ -85,15 +72,9 @@ final class TransactionLink {
         beganAt = world.now();
     }
 
-    private NodeHost ownerOf(long hash) {
-        return cluster.hostOf(cluster.store.table().partitionOf(hash).owner());
-    }
-
     private Attempt attemptAt(NodeHost node, long began) {
         long age = world.now() - began;
-        var connection = isDirect
-                ? new ClientConnection(client, 2 + node.id(), began, ClientConnection.Route.DIRECT)
-                : new ClientConnection(client, 1, began, ClientConnection.Route.GATEWAY);
+        var connection = new ClientConnection(client, 1, began, ClientConnection.Route.GATEWAY);
         return new Attempt(connection, age, 0, node.nanos() - age, node.nanos() - age);
     }
 }

@@ -41,7 +41,6 @@ final class TransactionalWriter {
 
     private final long client;
     private final TransactionLink link;
-    private final TransactionLink toGroup;
     private final List<TransactionLink> appending = new ArrayList<>();
     private final Map<String, Integer> sequences = new HashMap<>();
     private ProducerEpoch producer = ProducerEpoch.NONE;
@@ -56,9 +55,7 @@ final class TransactionalWriter {
         this.isSteady = isSteady;
         world = all.cluster.world;
         client = world.random.nextLong();
-        boolean isDirect = isOld && client % 2 == 0;
-        link = new TransactionLink(all.cluster, client, isDirect);
-        toGroup = isDirect ? new TransactionLink(all.cluster, client) : link;
+        link = new TransactionLink(all.cluster, client);
         all.writers++;
         init(() -> {
             fencePredecessor.run();
@@ -96,7 +93,7 @@ final class TransactionalWriter {
         } else if (isOld && world.chance(all.abortChance / 2)) {
             addAndAbortAtOnce(participants);
         } else if (isOld) {
-            ask(new TransactionRequest.Add(id, producer, participants, true), () -> write(story, topics));
+            ask(new TransactionRequest.Add(id, producer, participants), () -> write(story, topics));
         } else {
             write(story, topics);
         }
@@ -104,7 +101,7 @@ final class TransactionalWriter {
 
     /** As librdkafka does. If either is refused or unanswered, it repeats only the abort, and may then find nothing open. */
     private void addAndAbortAtOnce(List<Participant> participants) {
-        var add = new TransactionRequest.Add(id, producer, participants, true);
+        var add = new TransactionRequest.Add(id, producer, participants);
         var abort = new TransactionRequest.End(id, producer, false, false);
         link.insist(
                 TransactionalIds.hash(id),
@@ -179,7 +176,7 @@ final class TransactionalWriter {
                 new ProducerTransaction(id, !isOld),
                 producer.id(),
                 producer.epoch());
-        toGroup.<GroupError>insist(
+        link.<GroupError>insist(
                 GroupIds.hash(all.group),
                 (node, attempt, answer) ->
                         node.change(Broker.NO_RING, new ClientsChange<>(commit, attempt, Map.of()), answer),
@@ -193,7 +190,6 @@ final class TransactionalWriter {
         appending.clear();
         if (!isWhole) {
             link.reconnect();
-            toGroup.reconnect();
         }
         world.after(!isSteady && world.chance(0.1) ? world.between(100 * MS, 3 * SECOND) : 0, () -> {
             boolean commits = isWhole && !world.chance(all.abortChance);
@@ -203,10 +199,6 @@ final class TransactionalWriter {
                 all.history.learn(story, commits, "its producer");
                 if (isOld && !isWhole) {
                     init(next);
-                } else if (isOld && commits && world.chance(all.abortChance)) {
-                    // As if the answer had been lost.
-                    var repeat = new TransactionRequest.End(id, producer, true, false);
-                    world.after(world.between(1, all.gap), () -> ask(repeat, next));
                 } else {
                     next.run();
                 }

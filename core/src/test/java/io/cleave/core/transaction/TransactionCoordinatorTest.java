@@ -130,41 +130,6 @@ class TransactionCoordinatorTest implements TransactionCoordinator.Site, Clock {
     }
 
     @Test
-    void anAbortIsConfirmedAfterAnAdditionThatTheFormerOwnerRefused() {
-        ProducerEpoch producer = init();
-        commitInTheOldProtocol(producer);
-        move();
-        coordinator.learn(begun(producer));
-        move();
-
-        pass(Duration.ofMillis(2 * TIMEOUT_MS));
-        connection = connect();
-        assertThat(end(producer, false, false).error()).isEqualTo(TransactionError.NONE);
-    }
-
-    @Test
-    void lateNewsOfARefusedAdditionMakesNoAbortOfACommit() {
-        ProducerEpoch producer = init();
-        Transacted.Begun late = begun(producer);
-        connection = connect();
-        commitInTheOldProtocol(producer);
-        coordinator.learn(late);
-        coordinator.learn(begun(new ProducerEpoch(producer.id(), producer.epoch() + 1)));
-
-        assertThat(end(producer, false, false).error()).isEqualTo(TransactionError.INVALID_TXN_STATE);
-        assertThat(end(producer, true, false).error()).isEqualTo(TransactionError.NONE);
-    }
-
-    @Test
-    void aRefusedAdditionLeavesAnOpenTransactionOpen() {
-        ProducerEpoch producer = init();
-        ask(new TransactionRequest.Add(ID, producer, List.of(TOPIC)));
-        coordinator.learn(begun(producer));
-
-        assertThat(state()).isEqualTo(State.ONGOING);
-    }
-
-    @Test
     void aLossUnlistsWhatIsOpenAndChangesTheProducersId() {
         ProducerEpoch producer = init();
         var inquiry = new Transacted.Inquiry(0, producer.id(), enlist(producer).serial(), TOPIC.hash());
@@ -251,16 +216,6 @@ class TransactionCoordinatorTest implements TransactionCoordinator.Site, Clock {
     private Answer end(ProducerEpoch producer, boolean commits, boolean raisesEpoch) {
         return ask(new TransactionRequest.End(ID, producer, commits, raisesEpoch))
                 .get(0);
-    }
-
-    private void commitInTheOldProtocol(ProducerEpoch producer) {
-        ask(new TransactionRequest.Add(ID, producer, List.of(TOPIC)));
-        assertThat(end(producer, true, false).error()).isEqualTo(TransactionError.NONE);
-        deliver();
-    }
-
-    private Transacted.Begun begun(ProducerEpoch producer) {
-        return new Transacted.Begun(0, 1, producer.id(), producer.epoch(), connection.server(), connection.beganAt());
     }
 
     private List<Answer> ask(TransactionRequest request) {

@@ -9,7 +9,6 @@ import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.NodeSettings;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.ordering.Attempt;
-import io.cleave.core.ordering.ClientConnection;
 import io.cleave.core.protocol.Transacted;
 import io.cleave.core.protocol.Transacted.Reply;
 import io.cleave.core.protocol.Transacted.Verdict;
@@ -18,11 +17,8 @@ import io.cleave.core.ring.Participant;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TransactionalIds;
 import io.cleave.core.table.FormatLevel;
-import io.cleave.core.table.Member;
-import io.cleave.core.table.Table;
 import io.cleave.core.topic.KnownProducers;
 import io.cleave.core.topic.TopicMemory;
-import io.cleave.core.transaction.ProducerEpoch;
 import io.cleave.core.transaction.Transaction;
 import io.cleave.core.transaction.TransactionBroker;
 import io.cleave.core.transaction.TransactionCoordinator;
@@ -46,7 +42,6 @@ import java.util.random.RandomGenerator;
 public final class TransactorHandler implements TransactionBroker {
     private static final int IDS_PER_STEP = 256;
     private static final Reply ASK_AGAIN = Reply.of(Verdict.ASK_AGAIN);
-    private static final Answer NOT_COORDINATOR = Answer.failed(TransactionError.NOT_COORDINATOR);
 
     private final OwnerState state;
     private final NodeEnvironment environment;
@@ -84,13 +79,7 @@ public final class TransactorHandler implements TransactionBroker {
             Consumer<Answer> answer) {
         String id = request.transactionalId();
         long hash = TransactionalIds.hash(id);
-        ClientConnection connection = attempt.connection();
-        Consumer<Answer> told = request instanceof TransactionRequest.Add add
-                        && add.mayBeDropped()
-                        && connection.route() == ClientConnection.Route.DIRECT
-                ? tellingOwnerIfRefused(hash, request.producer(), connection, answer)
-                : answer;
-        runtime.serve(ringVersion, hash, NOT_COORDINATOR, told, inTurn -> {
+        runtime.serve(ringVersion, hash, Answer.failed(TransactionError.NOT_COORDINATOR), answer, inTurn -> {
             if (state.log.formatLevel() < FormatLevel.FOURTH) {
                 inTurn.accept(Answer.failed(TransactionError.CLUSTER_AUTHORIZATION_FAILED));
             } else if (runtime.collides(hash, id) || !TransactionalIds.isLegal(id)) {
@@ -119,17 +108,6 @@ public final class TransactorHandler implements TransactionBroker {
                 TransactionCoordinator::answer,
                 (inquiry, isServed) -> isServed ? Reply.of(Verdict.UNLISTED) : ASK_AGAIN,
                 replies -> reply(from, inquiries.id(), replies));
-    }
-
-    /** Its ring keeps it from any owner that follows the sender, which may have served that connection again. */
-    public void receive(Transacted.Begun begun) {
-        runtime.serve(begun.ringVersion(), begun.hash(), false, wasServed -> {}, inTurn -> {
-            TransactionCoordinator coordinator = runtime.machineOf(begun.hash());
-            if (coordinator != null) {
-                run(coordinator, () -> coordinator.learn(begun));
-            }
-            inTurn.accept(true);
-        });
     }
 
     @Override
@@ -181,31 +159,6 @@ public final class TransactorHandler implements TransactionBroker {
     private static TransactorView notFound(String id, boolean isServed) {
         return TransactorView.failed(
                 id, isServed ? TransactionError.TRANSACTIONAL_ID_NOT_FOUND : TransactionError.NOT_COORDINATOR);
-    }
-
-    /** Not for a gateway, which repeats the addition itself, and has the owner serve the same connection. */
-    private Consumer<Answer> tellingOwnerIfRefused(
-            long hash, ProducerEpoch producer, ClientConnection connection, Consumer<Answer> answer) {
-        return result -> {
-            Table table = state.table();
-            Member owner = result.equals(NOT_COORDINATOR)
-                    ? table.member(table.routeOf(hash).node())
-                    : null;
-            if (owner != null && owner.live() && owner.incarnation().node() != state.self.node()) {
-                environment
-                        .network()
-                        .send(
-                                owner.info().peer(),
-                                new Transacted.Begun(
-                                        hash,
-                                        table.ringVersion(),
-                                        producer.id(),
-                                        producer.epoch(),
-                                        connection.server(),
-                                        connection.beganAt()));
-            }
-            answer.accept(result);
-        };
     }
 
     private void reply(Address to, long id, List<Reply> replies) {

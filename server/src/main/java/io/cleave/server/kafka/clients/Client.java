@@ -274,11 +274,6 @@ public final class Client {
         return isLibrdkafka() && shown.endFollowsAnAddition;
     }
 
-    /** If its application aborts meanwhile, the next coordinator gets only the abort. */
-    public boolean dropsRefusedAdditions() {
-        return isLibrdkafka() && !mayHaveAHome();
-    }
-
     /**
      * It gives an aborted transaction's sequence numbers to the next, although those batches may be stored or under way. If its abort
      * is answered with UNKNOWN_PRODUCER_ID, it gets a new epoch and reports success.

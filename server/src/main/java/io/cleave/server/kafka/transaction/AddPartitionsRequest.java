@@ -44,14 +44,13 @@ public record AddPartitionsRequest(String transactionalId, ProducerEpoch produce
                 .map(partition -> partition.getShort("partition_error_code"));
     }
 
-    TransactionRequest.Add forCoordinator(boolean mayBeDropped) {
+    TransactionRequest.Add forCoordinator() {
         return new TransactionRequest.Add(
                 transactionalId,
                 producer,
                 partitions.stream()
                         .map(each -> Participant.of(PartitionRef.named(each.topic(), each.partition())))
-                        .toList(),
-                mayBeDropped);
+                        .toList());
     }
 
     AddPartitionsToTxnResponseData response(Function<OffsetKey, Errors> errorOf) {

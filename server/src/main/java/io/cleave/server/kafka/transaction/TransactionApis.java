@@ -94,10 +94,7 @@ public final class TransactionApis {
                         return exists ? Errors.OPERATION_NOT_ATTEMPTED : Errors.UNKNOWN_TOPIC_OR_PARTITION;
                     };
                     if (asked.partitions().stream().map(faultOf).allMatch(Errors.OPERATION_NOT_ATTEMPTED::equals)) {
-                        ask(
-                                request,
-                                asked.forCoordinator(request.client().dropsRefusedAdditions()),
-                                (error, next) -> asked.response(partition -> error));
+                        ask(request, asked.forCoordinator(), (error, next) -> asked.response(partition -> error));
                     } else {
                         request.answer(asked.response(
                                 topics.isComplete() ? faultOf : partition -> Errors.COORDINATOR_LOAD_IN_PROGRESS));
@@ -119,11 +116,7 @@ public final class TransactionApis {
         } else {
             Participant group = Participant.group(asked.groupId(), GroupIds.hash(asked.groupId()));
             ProducerEpoch producer = new ProducerEpoch(asked.producerId(), asked.producerEpoch());
-            boolean mayBeDropped = request.client().dropsRefusedAdditions();
-            ask(
-                    request,
-                    new TransactionRequest.Add(asked.transactionalId(), producer, List.of(group), mayBeDropped),
-                    response);
+            ask(request, new TransactionRequest.Add(asked.transactionalId(), producer, List.of(group)), response);
         }
     }
 
