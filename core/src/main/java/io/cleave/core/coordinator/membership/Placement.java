@@ -204,7 +204,7 @@ public final class Placement {
                         + weight
                                 / 2
                                 * (busyShareOf(member)
-                                        + COST_OF_SLOWNESS * riskOf(member)
+                                        + COST_OF_SLOWNESS * Math.max(riskOf(member), isUntried(member) ? 1 : 0)
                                         + (hasJustStarted(member) ? 2 : 0)
                                         + (taken.contains(member.info().machine()) || isFollower(member) ? 1 : 0))));
         chosen.ifPresent(member -> give(member, weight, bytes));
@@ -226,6 +226,11 @@ public final class Placement {
         boolean stopping = failureDetector.isLeaving(source.incarnation());
         return destinationsFrom(source)
                 .filter(member -> stopping ? hasRoomWithReserve(member, bytes) : hasRoom(member, bytes));
+    }
+
+    /** A node that was emptied for being slow is the lightest of all, and may be quick only because it is idle. */
+    private boolean isUntried(Member member) {
+        return isUnsteady(member) && index.ownedBy(member.incarnation()).isEmpty();
     }
 
     private boolean hasJustStarted(Member member) {
