@@ -108,7 +108,7 @@ A model that wrote none of these read the tests that changed between f905b61 and
 | `TableAudit` | It lets the policy pass a settled parent on in mid-split without a closed log, as a cutover may. The check for two accepting owners is untouched. |
 | `LogAudit`, `HealthRule`, `DiskOperator` | An uploaded ledger counts as whole, which `UploadRule` checks instead. A pack may expire at any age, but only through a round. Ordinary logs have their old rules. |
 | `PackCostTest` | Slightly narrower: it counts a pack's archive records, uncompressed, where it counted all its bytes. |
-| `CopyPaceTest`, deleted | Its class is gone. An operator's pace is checked by `ContinuationTest`. Nothing replaced the gentle pull from a busy source at first. `GentleCopyTest` now checks the shared pace and the size of pulls. |
+| `CopyPaceTest`, deleted | Its class is gone. An operator's pace is checked by `ContinuationTest`. Large, busy ranges are pulled again, and [`GentleCopyTest`](#the-last-changes-at-level-9) checks how much they ask of their source. |
 | `LeaderChangesTest`, deleted | Its class is gone. `PassingSimulationTest` and `ConstantMovesIT` check the order itself, and `NewLeadersTest` the case in which a former owner still refuses. |
 | `ci/consumer-group.yaml`, `ci/transactions.yaml`, `ci/stock-clients.yaml` | No easier. The faults are the same, the traffic is 30 s, and the floors grew with it: 100 commits in 14 s became 215, and 700 transactions in 12 s became 1,670. |
 | `ci/store-pause.yaml` | Its traffic could end before its last fault was due, which fails the run for no bug. This reader lengthened it from 14 to 30 s, with the same faults and expectations, and another found it as strict. |
@@ -140,3 +140,20 @@ The same model read these as they were handed in.
 
 Packing every topic was the default for half an hour, and this review found that it narrowed three promises for a cluster with no settings. Any backup but the newest could lose records of any age, a later size limit spared what was packed,
 and `topic undelete --emptied` reached only an hour back. Packing is now the operator's choice. `RoundsTest` and `ReclaimSimulationTest` ask for it, and are as strict.
+
+## The last changes at level 9
+
+A model that wrote none of the product read the existing tests that changed after 80a350a. It didn't run them.
+
+| check | verdict |
+| --- | --- |
+| `SplitAudit`, with `RepeatedCopies` | **More lenient in one history, and rightly.** A destination that runs dd0c27e [copies again at the operator's pace](bugs/paced-split-seems-to-stand-still.md). Only the kept count divided by that pace is excused, and only after a later build's count. A destination of this version, or a split without a pace, has 45 s as before. The new check couldn't judge the run that had failed, whose history wasn't kept. |
+| `GentleCopyTest`, for `CopyPaceTest` | It has the same three numbers of ways, and counts real pulls where the old test did arithmetic. It checks that destinations share one pace, the size and number of pulls, and that a lifted pace ends. The old cases on choosing a pace from the load have no successor, since that rule is gone. |
+| `TransactionWire` | **Slightly more lenient.** A scripted write that is sent back with a retriable error is repeated twice at most, as clients do. The third answer is compared with Kafka's. So `KafkaOracleIT` would no longer notice a node that always sends a first write back once. |
+| `DirectProducer` | Stricter. Every second batch ends at its predecessor's timestamp, and the others still have later ones. |
+| `CompanyClients`, `LoginPort` | No check is gone, and certificates and passwords are new. Changes of allowed identities come twice as often, but only a third of them concern OAuth. |
+| `TransactionLink`, `TransactionalWriter` | Half of the older producers now connect directly, and some repeat a commit. No check is gone. |
+| `MockProvider`, `ConsoleIT` | Stricter. The provider's keys begin with a byte order mark, and the console must name a token's wrong right. |
+| `ConsumerProtocolTest`, `RecordCutterTest`, `LoneNode`, `ScriptedCluster`, `FakeLogs` | They share a helper, follow a signature, or gain an option that is off. |
+| `lab/promises` | Stricter, by new checks and faults. Each planted fault is now judged in a forked process, and one that is missed or throws still fails the run. |
+| `workloads/extra/storage-cost` | It measures, and has no limit. It now leaves two background threads out of a replay's reads, so its figures can't be compared with the earlier 5.0. [The new table](packing.md#reading-packs-from-the-disks) counts both commits in the new way. |
