@@ -69,3 +69,32 @@ We take this for the cause of the idle machine's pauses, but haven't shown that.
 - In one run, three pulls each had the log replayed beside them from nothing, for 23 to 70 MB and to no use. [More patient pulls](shorter-hand-overs.md#did-pulling-make-big-split-worse) had shown no gain.
 - In two of the three runs the policy merged parts of the hot partition again a few seconds before the burst, since they had been cold for 15 s. In one of them it had also moved two parts onto one node.
 - A replay whose reads begin to fail counts as caught up for another second. If the cutover falls in that second, a large range waits 2 s before it is pulled.
+
+## Checks of the final code
+
+These ran on the product's code of 62df292. Each of `SimulationTest`'s four kinds of run passed the 1,000 new seeds from 72,000,000 on:
+
+    mvn -pl core -am test -Dtest=SimulationTest -Dsim.first=72000000 -Dsim.seeds=1000
+
+We then counted, in the ordinary and the slowly rewriting runs of those seeds, the kills and crashes that were aimed at each step.
+
+| step | kills | step | kills | step | kills |
+| --- | ---: | --- | ---: | --- | ---: |
+| the intent | 144 | the cutover | 236 | rewriting | 31 |
+| a copy is asked for | 174 | the seal is asked for | 375 | continued again | 175 |
+| a chunk is sent | 122 | sealed | 328 | adopted | 697 |
+| progress is recorded | 535 | the last chunk is sent | 128 | done | 150 |
+| caught up | 458 | serving | 1,154 | aborted | 100 |
+
+None was aimed at the fencing of a source that doesn't seal, which only 31 of the ordinary seeds reach. So another 1,000 seeds, from 73,000,000 on, had a kill aimed at it whenever a further fault was allowed. They made 14 such kills, and passed.
+
+`server/planted-bugs/run.sh` found all thirteen bugs of the hand-over and the close that it was given.
+
+| planted | first failing seed |
+| --- | --- |
+| `tail-is-not-read`, `sealed-before-durable`, `last-pass-does-not-seal`, `pass-begins-too-late`, `adopted-before-rewritten` | 0, 1, 1, 1, 7 |
+| `continuations-are-ignored`, `earlier-holders-not-asked`, `first-chunk-ends-the-seal`, `only-the-newest-continuation` | 31, 34, 39, 77 |
+| `no-write-back`, `one-denial-ends-a-log`, `chain-not-marked`, `no-fence` | 11, 11, 13, 13 |
+
+`GentleCopyTest` replaces the old check of the copy's pace. Four of its five cases fail if pulls ignore their pace and ask for four times as many chunks at once.
+A pull without a pace is bounded only in how much it asks for at a time, so unlike dd0c27e's copy it doesn't slow down for a busy source.
