@@ -10,7 +10,7 @@ the rejected designs that they held are gone.
 | --- | --- |
 | the split | [the hand-over](hand-over.md), [the same under overload](overloaded-hand-over.md), [serving before rewriting](serve-before-rewriting.md), [relays](relays.md), [passing appends on after a move](passing-appends-on.md), [a hot owner that falls behind](slow-owner.md), [naming and going round slow machines](slow-machines.md), [slow syncs](slow-syncs.md), [keeping no standing queue](standing-queues.md), [shedding load by waits](shedding-load.md), [a hop less for hot appends](hop-less.md), [choosing the cut](choosing-the-cut.md), [the measure of load](measure-of-load.md), [keeping nodes even](even-nodes.md), [a dense cluster](dense.md), [the hash of a name](name-hash.md), [fencing and intent records](fencing-and-intent-records.md), [spreading the table](gossip.md), [memory for peers](peer-memory.md), [an idle node](idle-node.md), [real networks](real-networks.md), [splitting unasked](automatic-splits.md) |
 | the log | [its engine](engine.md), [bounding what is logged](bounding-what-is-logged.md), [stock BookKeeper as a second one](stock-bookkeeper.md), [a bookie's files](bookie-files.md), [reading single blocks](reading-blocks.md), [the page cache](page-cache.md), [write amplification](write-amplification.md), [one log a node](one-log-a-node.md), [its layout](log-layout.md), [batching](batching.md), [the append path](append-path.md), [what an append costs the servers](cost-of-an-append.md), [quiet nodes](quiet-nodes.md), [a lean path for Produce](lean-produce.md), [one node on a whole machine](whole-machine.md), [many readers of the same topics](fan-out.md), [spare nodes](spare-nodes.md) |
-| failures | [noticing them](failure-detection.md), [home nodes for clients that moves confuse](home-nodes.md), [shortening a failover](failover.md), [a failover in half a second](quick-failover.md), [shorter hand-overs](shorter-hand-overs.md), [a follower for a busy log](log-follower.md), [silent machines](silent-machines.md), [two machines at once](two-machines.md), [zones](zones.md), [unexplained runs](unexplained-runs.md), [closing logs without an evicted disk](standby-copies.md), [working over full links](full-links.md), [what the fixes cost](cost-of-correctness.md), [promises that had been narrowed](narrowed-promises.md), [a full restart](full-restart.md), [a control plane for 1,000 nodes](control-plane-at-scale.md), [an interrupted close](interrupted-close.md), [how many topics a node may hold](topic-limit.md), [stopping without one](rolling-restarts.md), [exiting when a thread fails](fail-stop.md) |
+| failures | [noticing them](failure-detection.md), [home nodes for clients that moves confuse](home-nodes.md), [shortening a failover](failover.md), [a failover in half a second](quick-failover.md), [shorter hand-overs](shorter-hand-overs.md), [two regressions of the hand-over](hand-over-regressions.md), [a follower for a busy log](log-follower.md), [silent machines](silent-machines.md), [two machines at once](two-machines.md), [zones](zones.md), [unexplained runs](unexplained-runs.md), [closing logs without an evicted disk](standby-copies.md), [working over full links](full-links.md), [what the fixes cost](cost-of-correctness.md), [promises that had been narrowed](narrowed-promises.md), [a full restart](full-restart.md), [a control plane for 1,000 nodes](control-plane-at-scale.md), [an interrupted close](interrupted-close.md), [how many topics a node may hold](topic-limit.md), [stopping without one](rolling-restarts.md), [exiting when a thread fails](fail-stop.md) |
 | bad disks | [bookies](distrusting-bookies.md), [what a loss leaves](what-a-loss-leaves.md), [store members](store-disks.md), [a clean restart while a zone is down](clean-restarts.md), [a store that goes back](store-rollback.md), [refusing a stock ZooKeeper](own-members-only.md), [witnesses of a loss](witnesses-of-a-loss.md), [noticing a lost one](store-member-health.md), [reused addresses and missing volumes](identity.md), [repair](repair.md), [its pace](repair-pace.md), [filling a new disk](evening-disks.md), [overload and new ledgers](roll-storms.md), [knowing that a copy is whole](whole-copies.md), [torn writes](torn-writes.md) |
 | forgetting | [retention](retention.md), [who may change it](changing-retention.md), [rounds of expiry](rounds.md), [a family's settings](family-settings.md), [packing old records](packing.md), [an object store](object-store.md), [holding records for backups](holding-for-backups.md), [deliveries of records that have gone](deliveries-and-gone-records.md), [polling the owners](polling-owners.md), [full disks](full-disks.md), [long chains](long-chains.md), [sharing the chains out](sharing-chains.md), [deleting topics](deleting-topics.md), [ordering late requests at the owner](ordering-at-the-owner.md), [requests after a pause](requests-after-a-pause.md), [topic settings](topic-settings.md), [archives and compaction](archives.md), [producers](producers.md) |
 | operating | [status, alerts and a quiet start](monitoring.md), [the console and the commands](console-and-commands.md) |
@@ -19,7 +19,7 @@ the rejected designs that they held are gone.
 | clients | [the protocol](client-protocol.md), [the Java client](client.md), [the gateway](gateway.md), [a frozen process's clients](frozen-processes.md), [limits that locked stock clients out](stock-client-limits.md), [carriers](carriers.md), [feeds](feeds.md), [transactions](transactions.md), [their participants](participants.md), [ends through a gateway](ends-through-a-gateway.md), [readers](readers.md), [reading a backlog](catch-up-reads.md), [consumer groups](consumer-groups.md), [their newer protocol](consumer-protocol.md), [other people's clients](other-clients.md), [playing against Kafka](playing-against-kafka.md), [topic partitions and ids](topic-partitions.md), [listing topics](listing-topics.md), [listing groups](listing-groups.md), [metadata in an outage](metadata-in-an-outage.md), [access control](access-control.md), [tenants](tenants.md), [a company's identities](identities.md), [unauthenticated connections](unauthenticated-connections.md), [orchestrators](orchestrators.md) |
 | speed | [plain topics as bytes](packed-topics.md), [crowds of producers](crowds-of-producers.md), [the baseline](baseline.md), [the comparison with Kafka and Pulsar](comparison.md), [what made writers wait](tail-latency.md), [untidy traffic and owners short of CPU](untidy-traffic.md), [appends that travel alone](lone-appends.md), [higher rates](higher-rates.md), [half a million a second](half-a-million-a-second.md), [400 nodes on many machines](scale.md) and [on one](crowded-machine.md), [a cutover among them](cutover-at-scale.md), [one with no core to spare](cold-destination.md), [losing the hot machine](hot-machine-loss.md), [one that touches two nodes](route-versions.md), [from the client to the owner](client-to-owner.md), [what a split's worst second waits for](worst-second.md) |
 | timed runs | [figures of many commits](figures-of-many-commits.md), [where the time goes at full size](where-the-time-goes.md), [restarting quickly](restarting-quickly.md), [the append path's targets, and what is in the way](append-targets.md), [what the fixes for correctness cost](cost-of-the-fixes.md), [on one machine](runs-on-one-machine.md), [on many](runs-at-scale.md), [figures that were replaced](earlier-figures.md) |
-| checking | [the simulator](simulator.md), [the log in the simulator](log-simulator.md), [operators' procedures in it](simulating-procedures.md), [the checker](checker.md), [a record under faults](record-under-faults.md), [the lab's faults](lab-faults.md), [its tables of time](tables-of-time.md), [whether the checks can fail](safeguards.md), [the audit](audit.md), [the closing audit](closing-audit.md), [a record of every client under faults](record-of-every-client.md), [hostile input](fuzzing.md), [steady tests](steady-tests.md), [a model's independent review of changed checks](reviews-of-changed-checks.md), [the build's time and its failures](build-time.md), [the closing checks](closing-checks.md), [independent checks of transactions and hidden moves](independent-checks.md), [of groups, families and packs](checks-of-groups-and-packs.md) |
+| checking | [the simulator](simulator.md), [the log in the simulator](log-simulator.md), [operators' procedures in it](simulating-procedures.md), [the checker](checker.md), [a record under faults](record-under-faults.md), [the lab's faults](lab-faults.md), [its tables of time](tables-of-time.md), [whether the checks can fail](safeguards.md), [the audit](audit.md), [the closing audit](closing-audit.md), [a record of every client under faults](record-of-every-client.md), [hostile input](fuzzing.md), [steady tests](steady-tests.md), [a model's independent review of changed checks](reviews-of-changed-checks.md), [the build's time and its failures](build-time.md), [the closing checks](closing-checks.md), [playing the earlier findings again](earlier-findings.md), [independent checks of transactions and hidden moves](independent-checks.md), [of groups, families and packs](checks-of-groups-and-packs.md) |
 
 ## Bugs
 
@@ -423,6 +423,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Batches that stock readers can't parse were stored](bugs/unreadable-batches.md) | fixed |
 | [A file that a node couldn't even look at still counted as a whole copy](bugs/unreadable-disk-status-0.md) | fixed |
 | [Three more kinds of compressed batch were stored although librdkafka can't read them](bugs/unreadable-frames-remain.md) | fixed |
+| [A paced split seemed to stand still](bugs/paced-split-seems-to-stand-still.md) | fixed |
 | [The test of rolling upgrades didn't wait for the status, although it meant to](bugs/upgrade-test-never-waited.md) | fixed |
 | [Ring versions could repeat after a restore](bugs/versions-repeat-after-restore.md) | fixed |
 | [A tenant's waiting fetches kept every larger append out of a node](bugs/waiting-fetches-stall-appends.md) | fixed |
@@ -534,6 +535,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Files as people save them were misread](bugs/comment-becomes-a-zone.md) | fixed |
 | [Restarts in waves kept a stuck split open beyond its 210 s](bugs/waves-of-restarts-outlast-the-bound.md) | fixed |
 | [Three commands took a mistake without a clear word](bugs/commands-hide-mistakes.md) | fixed |
+| [A list of revocations in a joined file could be passed over](bugs/joined-revocations-are-dropped.md) | fixed |
 | [The console did other things than it showed](bugs/console-does-other-than-shown.md) | fixed |
 | [Deleting a topic fired the alert for lost records](bugs/deleted-topic-alerts-loss.md) | fixed |
 | [The status counted a drained zone](bugs/drained-zone-still-counts.md) | fixed |
@@ -543,7 +545,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Watching the cluster counted as load](bugs/watching-counts-as-load.md) | fixed |
 | [The rebalancer moved a wide split's children back](bugs/wide-split-is-moved-back.md) | fixed |
 | [The status missed a zone with the store's quorum, and a node without a zone](bugs/zones-go-unnoticed.md) | fixed |
-| [One topic's backlog held up new records in a consumer's other topics](bugs/backlog-starves-quiet-topics.md) | fixed |
+| [One topic's backlog held up new records in a consumer's other topics](bugs/backlog-starves-quiet-topics.md) | partly fixed |
 | [On BookKeeper, readers behind a slow link flooded it with repeats](bugs/bookkeeper-reads-flood-link.md) | fixed |
 | [Readers behind a full link between nodes got storage errors from sound copies](bugs/bulk-link-collapses.md) | fixed |
 | [At a gateway, a carrier that waited delayed its token's other carriers](bugs/carriers-share-a-connection.md) | fixed |
@@ -587,6 +589,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Under a reclaim age, a topic's first `retention.ms` deleted its older records at once](bugs/first-retention-deletes-at-once.md) | fixed |
 | [A log that began with two zones down needed both of them](bugs/second-zone-forgets-standby.md) | fixed |
 | [After the loss of two zones, a restarted store member waits for the other one](bugs/restarted-member-waits-for-second-zone.md) | open |
+| [A restarted node could end because its own port was in use](bugs/restarted-node-meets-its-own-port.md) | fixed |
 | [If the last zone restarts too, its logs wait for the zone that failed second](bugs/restarted-last-zone-waits.md) | open |
 | [Machines that were all a little late were emptied in turn](bugs/crowded-machines-emptied-in-turn.md) | fixed |
 | [A producer that never retries had its records stored out of order after a cut](bugs/plain-batch-outlasts-eviction.md) | partly fixed |

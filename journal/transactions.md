@@ -41,6 +41,9 @@ The simulation missed librdkafka's pipelining, since its producers were written 
 **Kafka 4.4** was asked 11 requests from 3 senders in 9 states. The first run differed only in repeats of EndTxn. Three of those differences had no reason, and were removed.
 `TransactionScript` lists the rest. Kafka commits the next transaction when an old client's EndTxn arrives late. It also gives an old request that it can't verify either of two errors, by chance.
 
+That comparison once failed on four cores with a load of 166, when a raw transactional batch got `NOT_LEADER_OR_FOLLOWER`. The ring hadn't changed, and a node gave Java's producer the same answer three times in that run.
+A participant sends a first write back when its grant takes over 250 ms, and the machine stalled for up to 416 ms. Every client repeats such a write, so the script now does too, twice at most.
+
 **The last epoch.** An id's epoch was raised to 32,700 by fencing it, and Java's producer then made 300 transactions. It went on under a new id, and a committed reader got exactly the 257 that were committed. Nobody made 70,000 real commits.
 
 ## Measurements
@@ -127,8 +130,19 @@ So the command still ends with FAILED. The second run also said that a group had
 **Independent testing** then ran about 36,000 transactions in both protocols and with kafkajs and librdkafka, with 8,000 requests of zombies, 66 faults, 10 full restarts and 520 changes of the ring, while compaction, expiry and deletions ran.
 Nothing was lost, torn, unfenced or aborted by a failover. It found that [kafkajs read aborted records](bugs/kafkajs-reads-aborted-records.md), and one of its four runs came after that was fixed. It covered neither TLS, zones, restores nor an upgrade.
 
-**Plain appends** have not been timed with and without the switch. An append read it only if it named a transactional id, and `AppendCostIT`, which limits an append's wake-ups, system calls and allocation, passes with it on.
-`workloads/extra/compare a8657150 08b3ff91 --workloads workloads/hot-split.yaml` would time them.
+**Plain appends** are no slower, as far as three alternated runs can show. These compare the commit that turned transactions on with its parent, on 32 cores that ran nothing else, with
+`workloads/extra/measure workloads/hot-split.yaml --set warmup=15s duration=20s at=12s history=1`. That times the switch, and not the transactions' code, which both commits have.
+
+| transactions | CPU withheld, s | median, ms | p99, ms | worst second, ms | servers' cores |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| off, a8657150 | 503 | 53.8 | 709 | 172 | 6.70 |
+| on, 08b3ff91 | 2 | 2.75 | 8.1 | 12.2 | 6.81 |
+| off | 4 | 2.77 | 8.4 | 14.0 | 6.51 |
+| on | 2 | 2.51 | 7.7 | 9.9 | 6.40 |
+| off | 39 | 4.19 | 16.1 | 17.4 | 6.88 |
+| on | 126 | 3.44 | 30.2 | 43.0 | 6.79 |
+
+The host disturbed three of them. An append had read the switch only if it named a transactional id, so no difference was expected.
 
 ## With everything else
 

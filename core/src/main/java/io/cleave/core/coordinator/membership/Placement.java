@@ -174,10 +174,17 @@ public final class Placement {
         return destination(source, siblings, weight, bytes, member -> true);
     }
 
-    /** The same, for a load that may still grow, so that its weight says little. No node gets two children while a quick one has none. */
+    /** The same, for a load that may still grow, so that its weight says little. No node gets two children while another is worth one. */
     public Optional<Member> destinationApart(Member source, List<Member> siblings, double weight, long bytes) {
         return destination(source, siblings, weight, bytes, member -> !siblings.contains(member) && !isSlow(member))
+                .or(() -> destination(
+                        source, siblings, weight, bytes, member -> !siblings.contains(member) && isWorthAChild(member)))
                 .or(() -> destination(source, siblings, weight, bytes));
+    }
+
+    /** A node that has only just turned slow may be busy with the copies of the very log that is to be split. */
+    public boolean isWorthAChild(Member member) {
+        return !isSlow(member) || recordOf(member) < UNSTEADY_FROM;
     }
 
     private Optional<Member> destination(
@@ -197,7 +204,7 @@ public final class Placement {
                         + weight
                                 / 2
                                 * (busyShareOf(member)
-                                        + COST_OF_SLOWNESS * riskOf(member)
+                                        + COST_OF_SLOWNESS * Math.max(riskOf(member), isUntried(member) ? 1 : 0)
                                         + (hasJustStarted(member) ? 2 : 0)
                                         + (taken.contains(member.info().machine()) || isFollower(member) ? 1 : 0))));
         chosen.ifPresent(member -> give(member, weight, bytes));
@@ -219,6 +226,11 @@ public final class Placement {
         boolean stopping = failureDetector.isLeaving(source.incarnation());
         return destinationsFrom(source)
                 .filter(member -> stopping ? hasRoomWithReserve(member, bytes) : hasRoom(member, bytes));
+    }
+
+    /** A node that was emptied for being slow is the lightest of all, and may be quick only because it is idle. */
+    private boolean isUntried(Member member) {
+        return isUnsteady(member) && index.ownedBy(member.incarnation()).isEmpty();
     }
 
     private boolean hasJustStarted(Member member) {
