@@ -18,7 +18,7 @@ the rejected designs that they held are gone.
 | the code | [names and layout](names-and-layout.md), [halving the manual](halving-the-manual.md) |
 | clients | [the protocol](client-protocol.md), [the Java client](client.md), [the gateway](gateway.md), [a frozen process's clients](frozen-processes.md), [limits that locked stock clients out](stock-client-limits.md), [carriers](carriers.md), [feeds](feeds.md), [transactions](transactions.md), [their participants](participants.md), [ends through a gateway](ends-through-a-gateway.md), [readers](readers.md), [reading a backlog](catch-up-reads.md), [consumer groups](consumer-groups.md), [their newer protocol](consumer-protocol.md), [other people's clients](other-clients.md), [playing against Kafka](playing-against-kafka.md), [topic partitions and ids](topic-partitions.md), [listing topics](listing-topics.md), [listing groups](listing-groups.md), [metadata in an outage](metadata-in-an-outage.md), [access control](access-control.md), [tenants](tenants.md), [a company's identities](identities.md), [unauthenticated connections](unauthenticated-connections.md), [orchestrators](orchestrators.md) |
 | speed | [plain topics as bytes](packed-topics.md), [crowds of producers](crowds-of-producers.md), [the baseline](baseline.md), [the comparison with Kafka and Pulsar](comparison.md), [what made writers wait](tail-latency.md), [untidy traffic and owners short of CPU](untidy-traffic.md), [appends that travel alone](lone-appends.md), [higher rates](higher-rates.md), [half a million a second](half-a-million-a-second.md), [400 nodes on many machines](scale.md) and [on one](crowded-machine.md), [a cutover among them](cutover-at-scale.md), [one with no core to spare](cold-destination.md), [losing the hot machine](hot-machine-loss.md), [one that touches two nodes](route-versions.md), [from the client to the owner](client-to-owner.md), [what a split's worst second waits for](worst-second.md) |
-| timed runs | [figures of many commits](figures-of-many-commits.md), [where the time goes at full size](where-the-time-goes.md), [restarting quickly](restarting-quickly.md), [the append path's targets, and what is in the way](append-targets.md), [what the fixes for correctness cost](cost-of-the-fixes.md), [on one machine](runs-on-one-machine.md), [on many](runs-at-scale.md), [figures that were replaced](earlier-figures.md) |
+| timed runs | [the one-machine workloads beside dd0c27e](final-timings.md), [figures of many commits](figures-of-many-commits.md), [where the time goes at full size](where-the-time-goes.md), [restarting quickly](restarting-quickly.md), [the append path's targets, and what is in the way](append-targets.md), [what the fixes for correctness cost](cost-of-the-fixes.md), [on one machine](runs-on-one-machine.md), [on many](runs-at-scale.md), [figures that were replaced](earlier-figures.md) |
 | checking | [the simulator](simulator.md), [the log in the simulator](log-simulator.md), [operators' procedures in it](simulating-procedures.md), [the checker](checker.md), [a record under faults](record-under-faults.md), [the lab's faults](lab-faults.md), [its tables of time](tables-of-time.md), [whether the checks can fail](safeguards.md), [the audit](audit.md), [the closing audit](closing-audit.md), [a record of every client under faults](record-of-every-client.md), [hostile input](fuzzing.md), [steady tests](steady-tests.md), [a model's independent review of changed checks](reviews-of-changed-checks.md), [the build's time and its failures](build-time.md), [the closing checks](closing-checks.md), [playing the earlier findings again](earlier-findings.md), [independent checks of transactions and hidden moves](independent-checks.md), [of groups, families and packs](checks-of-groups-and-packs.md) |
 
 ## Bugs

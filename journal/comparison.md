@@ -40,11 +40,37 @@ We kept the two broker settings. The first seems to take about a second off, and
 backoff showed no gain, so it stays at its default. The first comparison had neither setting, so it may have overstated Kafka's
 latency by a second or so.
 
+## The fourth comparison
+
+The page's runs are of 80a350aa8, on 16, 1,000 and 50,000 topics, with Kafka syncing every append. The aim was half of the peers' CPU at equal durability. Cleave took 41 to 44% of Kafka's on 16 topics, 34 to 38% on 1,000,
+and 18 to 19% of Pulsar's, round by round. Kafka can't take 50,000 topics there, for want of open files. There was time for only two rounds at that size, and none for Pulsar at the others or for the gateway.
+The cores waited 72, 11 and 23 s for the host's in the three rounds.
+
+Syncing is a poor setting for Kafka, whose design relies on copies instead. It was behind on 1,000 topics before anything moved, so the third comparison is the fairer one of a move.
+
+**Kafka's producer on 50,000 plain topics was new, and is bad:** a median of 36 to 42 ms before the split, and waits of nearly a second in it. The servers used only 1.5 cores, so we suspect the producer's one sending thread,
+which has 12,500 topics to look at. It wasn't profiled.
+
 ## The third comparison
 
-The page's runs are of fd4319f8. There was time for only two rounds. The host withheld 894 and 3 core-seconds from the peers' rounds, and 1 and 28 from Cleave's, so the page sets the peers' better run against Cleave's worse figures.
+Its runs are of fd4319f8, with Kafka in memory, on 5,000 topics; `pulsar` and `cleave` had 50,000. There was time for only two rounds. The host withheld 894 and 3 core-seconds from the peers' rounds, and 1 and 28 from Cleave's, so the peers' second round is the fair one.
 That run of the peers agrees with the second comparison. **Cleave's splits have become rougher since then, and we haven't found out why.** With its own client the worst second rose from 15 to 27 or 28 ms, while the median and the
 p99 before the split halved. The two builds weren't timed alternately.
+
+| round | trial | worst second's p99 | worst latency | done, s | median before | p99 before | cores | topics moved | appends |
+| ---: | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 1 | `kafka`, election | 5,492 | 5,711 | 3.94 | 140.1 | 268.6 | 16.3 | 2,500 | 795,000 |
+| 1 | `kafka`, reassignment | 4,992 | 5,261 | 13.16 | 121.2 | 258.8 | 17.3 | 2,500 | the same trial |
+| 1 | `pulsar` | 17,692 | 17,881 | 20.23 | 3.7 | 6.4 | 13.9 | 25,110 | 520,000 |
+| 1 | `cleave-stock` | 132.7 | 176.6 | 0.46 | 4.5 | 10.1 | 2.3 | 2,499 | 225,000 |
+| 1 | `cleave-gateway` | 46.6 | 54.3 | 0.36 | 3.9 | 9.8 | 2.7 | 2,499 | 225,000 |
+| 1 | `cleave` | 26.8 | 48.1 | 0.43 | 2.0 | 4.4 | 2.1 | 23,150 | 270,000 |
+| 2 | `kafka`, election | 2,719 | 2,806 | 2.63 | 33.1 | 60.3 | 19.5 | 2,500 | 715,000 |
+| 2 | `kafka`, reassignment | 2,601 | 2,639 | 6.63 | 45.8 | 122.9 | 19.0 | 2,500 | the same trial |
+| 2 | `pulsar` | 10,752 | 11,416 | 12.22 | 1.6 | 2.7 | 13.7 | 25,110 | 440,000 |
+| 2 | `cleave-stock` | 126.6 | 221.4 | 0.35 | 3.7 | 7.0 | 2.0 | 2,499 | 225,000 |
+| 2 | `cleave-gateway` | 63.5 | 76.8 | 0.41 | 4.7 | 10.0 | 2.7 | 2,499 | 225,000 |
+| 2 | `cleave` | 28.2 | 50.7 | 0.45 | 2.4 | 4.8 | 2.4 | 23,248 | 270,000 |
 
 ## The second comparison
 
@@ -118,10 +144,3 @@ Here is every run, in the order in which they were made, with commit `2781d69` o
    or less during the others. That hurts the peers, which use many cores, so their best runs are the fairer ones.
 
 The first four runs were on one such machine, and the rest on another.
-
-## Not yet repeated
-
-The comparison on 16, 1,000 and 50,000 topics hasn't been run since relief and the lean path came. A small trial each of `cleave-stock`, `cleave`, `kafka` and `pulsar`, at 300 appends a second on a busy machine, showed only that they still run and read everything back.
-This would repeat it, with Kafka syncing as Cleave does. Kafka can't take 50,000 topics there, for want of open files.
-
-    RUNS=$PWD/lab-runs KAFKA_SETTING=log.flush.interval.messages=1 comparison/compare kafka 16 cleave-stock 16 kafka 1000 cleave-stock 1000 pulsar 50000 cleave 50000

@@ -25,12 +25,27 @@ Places are ranked by their share of the slowest 1% less their share of all appen
 
 ## What measuring costs the servers
 
-The aim was under 2% of their CPU. Four nodes took 6,000 appends a second from 100 writers, through relays, with a flight recording of 40 s. Of 4,883 samples of the nodes' and the coordinator's Java code, 84 lay in
-the classes that measure, report and judge stages. That is **1.7%**, in one run, and 24 of those samples are in histograms that `dd0c27e` had already. The kernel's time isn't among the samples, so the share of all CPU is lower.
-The method misses further wake-ups and packets.
+The aim was under 2% of their CPU, and **it is met: 0.5 to 0.8%**. Every server was profiled for 18 s, a split included, on an idle machine of 32 cores. The workloads had their full rates and sizes, and were cut to 22 s.
+Time in the kernel counts for the code that called it. The build was 80a350aa8 with a few later changes.
+
+    ASYNC_PROFILER=.../libasyncProfiler.so workloads/extra/measure workloads/hot-split.yaml --set duration=22s at=14s --profile-between 1 19
+
+| share of all samples | `hot-split` | `lone-writers` | the same through relays |
+| --- | ---: | ---: | ---: |
+| samples | 64,490 | 66,089 | 87,591 |
+| **measuring, reporting and judging waits** | **0.75%** | **0.67%** | **0.53%** |
+| every other reading of the clock, for whatever purpose | 0.59% | 0.71% | 0.81% |
+| all other work on heartbeats | 0.23% | 0.24% | 0.17% |
+| those three together, as an upper bound | 1.57% | 1.62% | 1.51% |
+| counting and sampling load, which is for choosing cuts and moves | 0.49% | 1.14% | 0.94% |
+
+The method misses the wake-ups of a stalled node's close looks, and the collector's share. Two small runs on a crowded machine had 1.0 and 1.2% in the first row, and about 2.1% with the clock and the heartbeats.
+Earlier flight recordings gave 1.7 and 2.4%, but of Java code alone, which leaves out the kernel, the compilers and the collector.
+
+One of the small profiles was also searched, and showed no cheap cut in the append path. The largest avoidable part was the load sample's tree, at about 1% of a quiet cluster, and it was left alone.
 
 Timing couldn't settle it. At 40,000 appends a second on an idle machine, after 22 s of warm-up, `dd0c27e` used 4.92, 5.47 and 4.87 cores, and `7792615f` used 5.45, 5.35 and 5.43.
-The median is 10% higher but within the old range, and that commit has many other changes. It needs longer runs.
+The median is 10% higher but within the old range, and that commit has many other changes.
 
 ## Figures once Cleave moves load by itself
 
