@@ -1,7 +1,7 @@
 # Two regressions of the hand-over
 
 [Serving before rewriting](serve-before-rewriting.md) and [its tuning](shorter-hand-overs.md) left two figures worse than at dd0c27e: the worst second of `hot-split`, and the pause of `big-split`.
-This page has their causes, as far as we found them. **No change on it was timed by itself on an idle machine.**
+The second is gone, and the first isn't. This page has their causes, as far as we found them. **No change on it was timed by itself on an idle machine.**
 
 ## The worst second of `hot-split`
 
@@ -70,13 +70,45 @@ We take this for the cause of the idle machine's pauses, but haven't shown that.
 - In two of the three runs the policy merged parts of the hot partition again a few seconds before the burst, since they had been cold for 15 s. In one of them it had also moved two parts onto one node.
 - A replay whose reads begin to fail counts as caught up for another second. If the cutover falls in that second, a large range waits 2 s before it is pulled.
 
+## Where they ended
+
+62df292 alternated with dd0c27e on an idle 32-core machine, and every run kept every promise. That build also gives a node with one core [other JVM options](../release/conf/one-core.options), which probably explains much of `big-split`'s gain.
+
+| | dd0c27e | 62df292 | target |
+| --- | --- | --- | ---: |
+| `hot-split`: worst second, ms | 15; 11.6; 21 | **18.7; 13.9; 18.6** | 6 |
+| its pause, ms | 2.7; 3.3; 3.2 | 7.5; 8.7; 10.1 | |
+| its cores | 6.06; 5.78; 5.98 | 6.15; 6.49; 6.47 | |
+| `big-split`: worst second, ms | 13,959; 16,908; 16,122 | **561; 533; 317** | 300 |
+| the split, s | 13.6; 14.9; 14.5 | 1.56; 1.76; 1.22 | 3 |
+| its pause, ms | 92; 97; 51 | 70; 65; 48 | |
+
+`big-split`'s long pauses are gone. The policy has divided its partition by then, so the operator's split moves about 188,000 topics and not 700,000.
+
+**`hot-split` shows no gain from the cheaper cuts.** Its worst second now lies within dd0c27e's range, but only because that was worse in these runs than its earlier 9 ms. Its pause is still three times as long, and it uses 0.1 to 0.7 more cores.
+
+## What stands in the way
+
+| missed target | the measurement |
+| --- | --- |
+| `hot-split`, 6 ms | Even the seconds before the split have 5.4 to 14 ms, in the eight runs above. In the split's own, appends that a source refused were stored 11 to 33 ms after they were first sent. The stalls around the cutover are only partly explained. |
+| `big-split`, 300 ms | In the first traced run the four cores were nearly full, at about 3.5, and the worst seconds were those in which pulls ran. Its slowest 1% waited 940 ms, of which 695 were in the client or in sockets that nobody read, and 20 in the log. That machine was crowded, and the final build wasn't traced. |
+| `big-overload`, 500 ms | [Four cores stored about 245,000 appends a second](shorter-hand-overs.md#what-stands-in-the-way), and the burst brings 330,000. One shortened run with the other JVM options had 3,342 ms. |
+| `quick-failover`, 300 ms | [The 387 ms](shorter-hand-overs.md#measured) were 217 until the eviction, 65 until the heirs were named, 15 until they served, and 96 for the backlog. The cheaper cuts can save only a part of the 15. |
+| `large-nodes`, 300 ms after a kill | The eviction alone came after 286 of the 410 ms, since the kernel frees a process's memory before it closes its sockets. |
+| 0.8 s among 400 nodes | [The eviction took 0.5 s, and the heirs' commit came 0.4 s later](shorter-hand-overs.md#measured). |
+
+The last three rows are from earlier builds. Growth with ten times the topics still hasn't been timed.
+
 ## Checks of the final code
 
 These ran on the product's code of 62df292. Each of `SimulationTest`'s four kinds of run passed the 1,000 new seeds from 72,000,000 on:
 
     mvn -pl core -am test -Dtest=SimulationTest -Dsim.first=72000000 -Dsim.seeds=1000
 
-We then counted, in the ordinary and the slowly rewriting runs of those seeds, the kills and crashes that were aimed at each step.
+They also passed the 1,000 from 74,000,000 on with 730f469, which differs in a rule of placement and in one message of transactions.
+
+For 62df292 we then counted, in the ordinary and the slowly rewriting runs of its seeds, the kills and crashes that were aimed at each step.
 
 | step | kills | step | kills | step | kills |
 | --- | ---: | --- | ---: | --- | ---: |
