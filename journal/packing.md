@@ -144,10 +144,10 @@ These are single runs of `workloads/extra/storage-cost` on a busy machine, with 
 | sent between three nodes, a family at 2,000 and 200 | 8 | **14 and 22**, and packing sends about two more |
 
 Packs outlast their records, which the simulator puts at a further 16%. That would take the quiet family to 4.7.
-The 5.0 is probably whole entries being read, which hold other topics' blocks too. The bytes between nodes weren't worked on: a record is three appends and two deliveries, so by calculation 7.3 copies of it cross before any header.
+The 5.0 was [mostly a fault of the measurement](#reading-packs-from-the-disks). The bytes between nodes weren't worked on: a record is three appends and two deliveries, so by calculation 7.3 copies of it cross before any header.
 
 Three more runs with objects shared the machine with each other. Two gave up waiting, one of them for the bucket itself. The third, a family at 200 a second, **put 4.36**, which is about three times what its packs hold, as repeated requests would make it.
-SeaweedFS names its Unix sockets by their ports, so those servers probably reached each other. That wasn't shown, and the runs weren't repeated.
+SeaweedFS names its Unix sockets by their ports, so those servers probably reached each other. That wasn't shown, but the same family put 1.30 when its store was the only one.
 
 ## Reading packs from the disks
 
@@ -166,12 +166,26 @@ The table has the median and the highest of nine topics' first replays, from one
 | 530 KB | 2.44 and 8.69 | 1.25 and 1.76 |
 
 The second row still includes the thread for ages. The two rules weren't measured apart, and the speed of a replay wasn't timed.
-A topic of 2 KB takes one to three of the disk's blocks, so 2 to 6 times its size. Only starting each block at a boundary would lower that, and it would undo the packing.
+
+Smaller topics still miss the target of 2 on the disks, and meet it in the median from objects. [The manual](../docs/performance.md#storage) has each size.
+
+- A topic of 53 KB read 2.08, and 3.53 at most. Its block counts as half of an entry, which is then read whole. Asking for nearly all of an entry should give about 1.2, and wasn't tried.
+- One of 2 KB takes one to three of the disk's blocks, which was 1.9 to 5.5 times its size. Starting each block at a boundary would lower that, and undo the packing.
+- One of 400 bytes read 13, and once 406. That is probably a whole entry, which is brought into the page cache when a third reader comes to it.
+
+## Bytes between zones
+
+A family sends 12 to 13 bytes between three nodes for a byte of payload at 2,000 records a second, and 21 at 200. The target is 8. In one run of 12.9, the bookies' ports took 10.5, the nodes' own links 2.3, and answers 0.1. Idle nodes sent under 100 bytes a second.
+A plain topic sends 2.75, so three such appends and the deliveries would make 10.5 even if members and the feed had batches as large as the carrier's. Shorter headers therefore can't reach the target.
+It would take one append fewer, such as a feed or a carrier that points to the members' records. That is a new stored format, and wasn't built.
 
 ## Checks
 
 `PackSimulationTest` passed 1,000 new seeds at commit 3585f3f. With all that this page describes it passed 999 of another 1,000, and the last once [a late report of damage](bugs/removed-log-delays-damage-report.md) was mended. `ReclaimSimulationTest` has packing begin and stop under faults, for ordinary topics.
 [Independent testing](independent-checks.md) ran it on real processes with full and lost disks, restores, forks and a bucket that lies, and found no loss, and [one leak](bugs/objects-await-a-commit.md). That was before the gentle pace and the bound on stays.
+
+Seeds 770,000 to 770,999 passed at commit 03c51ad14, and 780,000 to 780,999 at 62df29201. About three in five have a bucket that fails, hangs and answers late.
+That simulation has backups, size limits and accepted losses, but no restore, fork or lost object. With a bucket those have run only on real processes, in `ObjectStoreIT` and `lab/promises`.
 
 ## What is left
 
