@@ -170,14 +170,14 @@ The second row still includes the thread for ages. The two rules weren't measure
 Smaller topics still miss the target of 2 on the disks, and meet it in the median from objects. [The manual](../docs/performance.md#storage) has each size.
 
 - A topic of 53 KB read 2.08, and 3.53 at most. Its block counts as half of an entry, which is then read whole. Asking for nearly all of an entry should give about 1.2, and wasn't tried.
-- One of 2 KB takes one to three of the disk's blocks, which was 1.9 to 5.5 times its size. Starting each block at a boundary would lower that, and undo the packing.
+- One of 2 KB takes one to three of the disk's blocks, which was 1.9 to 5.5 times its size, and 12 once when the bookie served another read meanwhile. Starting each block at a boundary would lower that, and undo the packing.
 - One of 400 bytes read 13, and once 406. That is probably a whole entry, which is brought into the page cache when a third reader comes to it.
 
 ## Bytes between zones
 
 A family sends 12 to 13 bytes between three nodes for a byte of payload at 2,000 records a second, and 21 at 200. The target is 8. In one run of 12.9, the bookies' ports took 10.5, the nodes' own links 2.3, and answers 0.1. Idle nodes sent under 100 bytes a second.
-A plain topic sends 2.75, so three such appends and the deliveries would make 10.5 even if members and the feed had batches as large as the carrier's. Shorter headers therefore can't reach the target.
-It would take one append fewer, such as a feed or a carrier that points to the members' records. That is a new stored format, and wasn't built.
+A plain topic sends 2.75, so three such appends and the deliveries would make 10.5 even if members and the feed had batches as large as the carrier's. With no headers at all it would be 7.3.
+So the target takes one append fewer, such as a feed or a carrier that points to the members' records. That is a new stored format, and wasn't built.
 
 ## Checks
 
