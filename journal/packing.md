@@ -165,7 +165,7 @@ The table has the median and the highest of nine topics' first replays, from one
 | 13 MB | 1.94 and 3.12 | 1.08 and 1.19 |
 | 530 KB | 2.44 and 8.69 | 1.25 and 1.76 |
 
-The second row still includes the thread for ages. The two rules weren't measured apart, and the speed of a replay wasn't timed.
+Those runs and the manual's are of commits d386f1031 and 31de445ea, whose logs, packs, carriers and feeds are the same as 62df29201's. The second row still includes the thread for ages. The two rules weren't measured apart, and the speed of a replay wasn't timed.
 
 Smaller topics still miss the target of 2 on the disks, and meet it in the median from objects. [The manual](../docs/performance.md#storage) has each size.
 
@@ -184,7 +184,7 @@ So the target takes one append fewer, such as a feed or a carrier that points to
 `PackSimulationTest` passed 1,000 new seeds at commit 3585f3f. With all that this page describes it passed 999 of another 1,000, and the last once [a late report of damage](bugs/removed-log-delays-damage-report.md) was mended. `ReclaimSimulationTest` has packing begin and stop under faults, for ordinary topics.
 [Independent testing](independent-checks.md) ran it on real processes with full and lost disks, restores, forks and a bucket that lies, and found no loss, and [one leak](bugs/objects-await-a-commit.md). That was before the gentle pace and the bound on stays.
 
-Seeds 770,000 to 770,999 passed at commit 03c51ad14, and 780,000 to 780,999 at 62df29201. About three in five have a bucket that fails, hangs and answers late.
+Seeds 770,000 to 770,999 passed at commit 03c51ad14, and 780,000 to 780,999 at 62df29201. A third thousand was stopped unfinished, to free the machine. About three in five have a bucket that fails, hangs and answers late.
 That simulation has backups, size limits and accepted losses, but no restore, fork or lost object. With a bucket those have run only on real processes, in `ObjectStoreIT` and `lab/promises`.
 
 ## What is left
