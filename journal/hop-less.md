@@ -189,6 +189,8 @@ Each hand-over must itself cross the slow link, and the second took 1.3 s. We le
 ## What is left
 
 - `slow-owner` hasn't run on an idle machine, and the ramp's busiest topic hasn't been timed.
-- The CI workloads still run with relief off. Turning it on is one argument in `CiWorkloads`, but they haven't run with it.
+- The CI workloads still run with relief off. Turning it on is one argument in `CiWorkloads`. Ten of the nineteen ran once each with it, unchanged and on a crowded machine, and all ten passed:
+  `all-roles`, `bad-disks`, `bad-network`, `bookie-loss`, `consumer-group`, `full-restart`, `hot-split`, `many-readers`, `node-loss` and `readdress`. In seven Cleave made changes unasked, up to ten. One run each is too few to make the build depend on it.
+- That ten minutes of even load move nothing is shown only with scripted nodes, in `SheddingTest`. Real processes would need a machine to themselves, since on a crowded one nodes are truly slow by turns.
 - Relays begin at a fixed rate, and not by measured headroom.
 - At full size, one machine's eight nodes were evicted after a stall of half a second.

@@ -53,7 +53,7 @@ Doing without was worse: on the same machines, in one run each, all appends' p99
 **Ranking machines.** In that run half of the hot range went to a follower on a machine that also had a store member, and had to move twice more. Such machines are seldom slow enough to be named, and look empty.
 So each machine also has a continuous figure: the mean over 20 s of how near its nodes were to being named (`SlowNodes.noiseOf`). Only choices use it. If the rebalancer did, such machines would never be filled.
 
-**Tests** share a crowded machine, where nodes really are slow by turns. Those that script their own moves set `relief.above=0`, which unlike `cleave policy off` holds from the first moment. Workloads run with the default.
+**Tests** share a crowded machine, where nodes really are slow by turns. Those that script their own moves set `relief.above=0`, which unlike `cleave policy off` holds from the first moment. The lab runs workloads with the default, but the build runs those of `workloads/ci` without relief.
 
 ## On the recorded machines
 
@@ -125,6 +125,6 @@ Its paced split was over before the link was throttled, through a bug that has s
 
 ## What comes next
 
-1. Time `slow-owner`, `kestrel-ramp` and three runs of each of the above. Try overload, a slow link and memory on real processes under faults; independent testing has covered only starved owners.
+1. Time `slow-owner` on an idle machine ([it has run on a busy one](hop-less.md#slow-owner-to-its-end)), `kestrel-ramp` and three runs of each of the above. Try overload, a slow link and memory on real processes under faults; independent testing has covered only starved owners.
 2. When a slow owner's partition is divided, one piece stays there for a further second. Let such a split move every child.
 3. A held split's parent that is too much for any one node stays behind.
