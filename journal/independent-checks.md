@@ -135,3 +135,29 @@ Of the scripts against earlier commits, only these were played, once each and on
 | --- | --- |
 | 3aceeb6's group `data` | Fifteen of 18 are clean. `upgrade-empties-topics`, `old-records-missed-by-time` and `old-client-fails-on-compaction` couldn't be played, since the checkout had no history from which to build 5ad369d. |
 | b7274e2's group `late` | `kb1-kb10-cut-node-acts-late`, `setting-applied-twice`, `pause-finishes-old-change`, `deposed-holder-confirms` and the three of `late-admin-request` are clean. `late-delete-records` and `late-offset-delete` couldn't be played, since they lacked their corrections. The other eight weren't finished or begun. |
+
+## Relays, spare nodes and gateways
+
+[The record from outside](record-under-faults.md) had covered none of those. It gained three runs, and a witness for the promises that no client's record shows: the table's versions, a ring without gaps,
+the course of every split, a group's commits, and topics that are never seen half made. Each of its six rules is broken in a copy of every record, as the other 21 are.
+
+Spare nodes have no setting of their own, so `clients-spares` has 40 nodes on four machines, of which eight begin as spares. A build that was changed to want 3 owners instead of 32 gave a cluster of mostly spares.
+Each run was made once with seed 1, at loads of 80 to 265, so no wait here measures speed. Every finished run noticed all the faults that it planted in its record.
+
+| commit | run | ring changes ordered | result |
+| --- | --- | ---: | --- |
+| 80a350a | `clients-relays` | 133 | Held, with 4 million appends of Cleave's client, and at least 159,073 requests through relays. |
+| the same | `clients-spares` | 68 | Held, while whole machines were frozen, cut off and killed. |
+| the same, with 3 owners | nine nodes on three machines, six of them spares | 66 | Held. |
+| the same | `clients-gateway`, `clients-gateway-struck` | 67, 127 | Held. |
+| the same | `clients-faults`, `clients-overload`, `clients-restarts` | 110, 99, 90 | Held. |
+| the same | `clients-calm` | 77 | **Failed,** as told below. |
+| 1ef58c753, where a refused addition is told to the id's owner | the older `transactions`, with `seed=11 every=.3` | 282 | Held. librdkafka aborts without flushing there, and none of its calls failed. |
+| a trial merge of what became 62df29201 | `clients` with `every=0.3` and no faults | 177 | Nothing was lost, repeated, reordered, refused or rebalanced, even with `acks=0`. |
+| the same | `clients` with followers, killed heirs and strikes during moves; `logins` | 123, 85 | Held. |
+| the same | `planted-clients` | | The deleted record was found. |
+| the same | `history-objects`, `history-ordinary` | | Both were stopped to free the machine, and have no verdict. |
+
+**`clients-calm` allows no flaw, and kafka-python's producer with `acks=0` lost 39 records.** In the run's second second, at a load of 125, node 2 was silent for 1,015 ms and was evicted, though no fault had been played.
+The 39 were the first records of one partition, and were all sent in the two seconds after that. Node 2 then logged that it had refused an append with `acks=0`. So the run had a failover, after which such a loss is allowed,
+and no acknowledged record was touched. That the crowded machine caused the silence is likely, but isn't proved. The run and its rule weren't changed.
