@@ -147,7 +147,8 @@ def add_aborted(record: list[Event]) -> None:
 
 
 def drop_first(final: Event) -> Event:
-    return {"records": final["records"][1:]}
+    """With its repeats, or nothing would be lost."""
+    return {"records": [stored for stored in final["records"] if stored[1] != final["records"][0][1]]}
 
 
 PLANTS = {f"{who}: lost": spoil("final", drop_first, t=home_of(who, 1)[0], p=home_of(who, 1)[1])

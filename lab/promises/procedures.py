@@ -316,4 +316,4 @@ def play(options: dict[str, str]) -> Findings:
     cluster.halt()
     print(f"{history.numbers.total()} records sent; {before[0]} bytes in packs and {before[1]} in the bucket")
     print(dict(history.counts), dict(bucket.counts))
-    return judge(history_check.check, history_check.PLANTS)
+    return judge(history_check.check, {} if options["plant"] else history_check.PLANTS)
