@@ -4,12 +4,71 @@ This file gets a table for the main job at full size before each round of speed 
 
 ## The round's last code
 
-**The question.** What are the main job's figures on 62df292, in three runs that alternate with dd0c27e's on the same machines? And those of the four failures, the ramp and a thousand nodes?
+**The question.** What are the main job's figures on the last code, in three runs that alternate with dd0c27e's on the same machines? And those of the four failures, the ramp and a thousand nodes?
 
+The build was 730f469, with default settings, on 2027-01-10. The columns are in the order of the runs. A bare round trip took 3.2 to 3.9 ms, and over 10 to 15 ms a tenth of the time.
+
+| `kestrel.yaml` | limit | dd0c27e | first | dd0c27e | second | dd0c27e | third |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| **worst second's p99 in the window, ms** | the target is 100 | **885** | **75** | **483** | **129** | **13,304** | **140** |
+| the same without the load machines that were slow in that second | | | 68 | | 69 | | 136 |
+| the same in the split's own seconds | | | 69 | 185 | 91 | 13,304 | 80 |
+| seconds of the window over 100 ms | 0 | | 0 | | 3 | | 2 |
+| worst second's p99 after the split, to the end of the run, ms | | | 261 | | 485 | | 1,081 |
+| hot appends: typical, and the mean of the slowest 1%, ms | 7 to 8.5 | | 14 and 106 | | 12 and 130 | | 14 and 239 |
+| all appends' median, ms | 7 to 8.5 | 19 | 12 | 21 | 10 | 21 | 11 |
+| the longest wait, s | the target is 1 | 4.6 | 2.7 | 5.4 | 1.3 | 18.7 | 2.5 |
+| the split from its command, s | 0.15 | 1.9 | 1.2 | 1.1 | 2.9 | 13.2 | 1.7 |
+| the servers' cores | 19 | 111 | 64 | 116 | 64 | 114 | 63 |
+| cores that the hosts withheld, of 548 | | | 79 | | 63 | | 66 |
+| moves | | | 410 | 56 | 163 | 0 | 220 |
+| healthy nodes evicted | 0 | 2 | 0 | 3 | 0 | 0 | 0 |
+
+**One run of three met the target, and none met the limit on the longest wait.** Cleave had divided the hot range into four in the warm-up, so the operator split a quarter of what dd0c27e split. dd0c27e's last run is as bad as the one that began this round.
+
+**The first run has no clean verdict.** Its checker reports one unreadable topic, the busiest of the run, with 457,000 of about 1.3 million records unread. We let the servers stay for only 40 s after the traffic.
+That topic's load machine had needed 30 s in earlier runs, and this time all of them took about 12 s longer. So the read was very probably just cut off, but its record is gone. The later runs had 60 s. All others kept every promise.
+
+| the third run's split; seconds from the command until | half | 90% | the last |
+| --- | ---: | ---: | ---: |
+| the intent is committed, which includes the lab's listing of the partitions | | | 1.27 |
+| the cutover is committed | | | 1.39 |
+| the child is adopted | | | 1.51 |
+| clients have the new ring | 1.7 | 3.7 | 28 |
+| nodes report it, through gossip that the workload delays | 2.6 | 5.1 | 5.7 |
+
+**Up to the 90%.** Of that run's 63 cores, bookies took 12, the port 12, the nodes' threads 12, compilers 7, peers 4 and readers' requests 3. Tunnels and the kernel took 96, disks were waited for on 8, and 286 were idle.
+A typical hot append spent 6.2 of its 14 ms on the network, 5.6 in the log write and its sync, and 1.4 in the owner's queue. That is about twice the limit.
+
+**Why the last were last.** The slowest 1% of that run's hot appends spent 142 of their 239 ms on the network and 70 in their client, but only 15 in the owner's queue and its log. Three load machines sent 58% of the slowest appends.
+The slowest bare round trip took 700 ms.
+
+**What is in the way.** One load machine has 2.7% of the appends, and one piece a quarter of the hot ones. So a stall of a few hundred milliseconds on any of about forty machines decides a second's p99, and Cleave can't move a client.
+The second run's miss came from load machines alone. The third's didn't.
+
+### Two runs just before
+
+62df292 lacked one rule. It ran twice on the same servers, and both runs kept every promise.
+
+| | worst second's p99, ms | without slow load machines | the longest wait, s | dd0c27e just afterwards |
+| --- | ---: | ---: | ---: | ---: |
+| with the first load machines | **2,540** | 70 | 7.9 | **950** |
+| with four of them exchanged | **295** | 295 | 6.3 | 885, as above |
+
+**The first was worse than dd0c27e's.** One load machine sent 92% of the slowest appends, and its host withheld 73% of its busy time. We then exchanged the four load machines from which over 40% was withheld, for both builds, and kept all servers.
+
+In the second, the worst seconds were the split's own. Its child went to a node that had been emptied as slow until 35 s earlier, and so was the lightest of all. Such a node now counts as slow for a piece while its record is bad and it owns nothing (`EmptiedMachineTest`).
+That this choice caused the waits is inferred, and three runs are too few to give the rule's own gain.
+
+FOURFAILURES
 ## Without the spares that a burst called up
 
-**The question.** Writing the topics' history called up to 28 spares up, which then had to be filled. Do the background moves end without that? And what gives way first in the ramp, in `dense.yaml`, at four times its load, and among a thousand nodes?
-None of those has run on this design, and none fits on one machine.
+**The question.** Writing the topics' history called up to 28 spares up, which then had to be filled. Do the background moves end without that? And what gives way first in `dense.yaml`, and at four times its load?
+
+80a350a ran once with [that fix](spare-nodes.md#a-burst-called-spares-up), on calm machines whose hosts withheld 22 cores. It kept every promise. The worst second was **122 ms**, the split's own 42, and the longest wait 1.03 s. There were 90 moves, and the servers took 65 cores.
+[The dense runs](dense.md#with-relief-and-at-four-times-the-load) have a file of their own. A run of the ramp had no verdict, since the servers left before its read-back had ended.
+
+`thousand-light.yaml` had none either. [One node of the thousand ended in the restart](bugs/restarted-node-meets-its-own-port.md), and one owner's log waited for its disk. The other appends' p99 was back under 150 ms after about 65 s.
 
 ## With fewer moves, beside dd0c27e
 
@@ -51,9 +110,9 @@ A typical hot append spent 5.3 of its 13 ms on the network, 5.7 in the log write
 - In the third, one owner had nearly all late appends of a single second.
 
 **What is in the way.** Each piece has over 1% of the hot appends, so a stall of 100 ms on any of their machines decides that second, and no move can be so quick. Fewer pieces are fewer such machines.
-What can still be mended is an owner that stays a little slow for seconds. The background moves also need one budget. Most of them filled or evened out nodes in the warm-up, and we haven't found why there were so many.
+What can still be mended is an owner that stays a little slow for seconds. The background moves also need one budget. Most of them filled or evened out nodes in the warm-up, for [a reason that we found later](spare-nodes.md#a-burst-called-spares-up).
 
-**`kestrel-four-failures.yaml`** ran between the second and the third. Its `recovery_s` was **19.4**, its longest wait 18.6 s, and `topics_copied_twice` 14,501, so it missed both limits. We haven't looked at which topics those were.
+**`kestrel-four-failures.yaml`** ran between the second and the third. Its `recovery_s` was **19.4**, its longest wait 18.6 s, and `topics_copied_twice` 14,501, so it missed both limits. Nearly all of those were the split's parent, which relief passed whole from one slow machine to the next. The figure counts that too.
 The frozen machine's nodes were evicted after 0.37 s, their heirs were named after 0.59, and the last partition was adopted after 1.0. The longest wait there was 1.2 s.
 After the restart, nodes had joined 8.6 s after their processes' start, and all partitions were adopted after 13.2.
 
