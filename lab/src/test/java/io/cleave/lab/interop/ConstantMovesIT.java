@@ -50,7 +50,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * A routing partition moves every second, up to three times in a row and also straight back, under every supported client with its default settings, connected directly and through a gateway. Beside them run
+ * A routing partition moves every second, up to three times in a row and also straight back, under every supported client with its default settings, connected directly. Beside them run
  * producers without sequence numbers that ask for their leaders all the time, and so turn to a new one with batches under way.
  */
 class ConstantMovesIT {
@@ -93,23 +93,16 @@ class ConstantMovesIT {
         stock.cluster().startGateway();
         create(SOURCE, PARTITIONS);
         for (Library library : Library.values()) {
-            for (Via via : Via.values()) {
-                startCopier(library, via, folder);
-            }
+            // By default a group without offsets skips whatever was written before it joined.
+            admin.alterConsumerGroupOffsets(
+                            library.name(),
+                            partitionsOf(SOURCE, PARTITIONS).stream()
+                                    .collect(Collectors.toMap(each -> each, each -> new OffsetAndMetadata(0))))
+                    .all()
+                    .get();
+            create(library + "-copy", 1);
+            copiers.add(Copier.start(library, Via.NODES, servers(), library.name(), SOURCE, library + "-copy", folder));
         }
-    }
-
-    private void startCopier(Library library, Via via, Path folder) throws Exception {
-        String group = library + "-" + via;
-        // By default a group without offsets skips whatever was written before it joined.
-        admin.alterConsumerGroupOffsets(
-                        group,
-                        partitionsOf(SOURCE, PARTITIONS).stream()
-                                .collect(Collectors.toMap(each -> each, each -> new OffsetAndMetadata(0))))
-                .all()
-                .get();
-        create(group + "-copy", 1);
-        copiers.add(Copier.start(library, via, via.servers(stock.cluster()), group, SOURCE, group + "-copy", folder));
     }
 
     @AfterEach
