@@ -119,6 +119,10 @@ The machine was shared, at loads of 70 to 300.
 | f905b61 | 3585f3f | 2 | It passed, through 195. All 716,709 were read back. |
 | 3585f3f | f755e037c | 2 | It passed, through 280. All 1,081,326 were read back. |
 | dd0c27e | f755e037c | 1 | **Unfinished.** It went there, back and there again and raised the level, and the lab's checker had passed 15 workloads. It was then stopped to free the machine, before the full restart and the audit's verdict. |
+| dd0c27e | 80a350a | 2 | **It failed** with `SPLIT_OVERDUE`, [by a mistake of the check](bugs/paced-split-seems-to-stand-still.md). All 689,670 were read back. |
+| dd0c27e | 730f4694e | 2 | It passed. All 1,667,680 were read back. This run and the next two ran side by side, at loads of up to 400. |
+| 80a350a | 730f4694e | 2 | It passed. All 1,302,082 were read back. |
+| dd0c27e | 730f4694e | 1 | **It failed**, since one client behind a gateway of dd0c27e [finished no round for 60 s](unexplained-runs.md). All 2,055,700 were read back, and nothing else was found. It wasn't run again. |
 
 Each of the ten scripts that were written against dd0c27e was played once, on 3585f3f.
 

@@ -125,11 +125,26 @@ Most of that was the trip to the destination, which took 7 to 20 ms while its lo
 
 Several trips at once for each lane were considered and not built. A request waits for all its batches, and a busy partition has only one group under way, so little would be gained.
 
-## librdkafka at 12 nodes
+## librdkafka at 12 and 30 nodes
 
 `workloads/extra/librdkafka-waits` ran once with five moves, on the same machine. The typical move's longest wait was 32 ms for a default producer. One that refreshes its metadata every 1.5 s, and so turns during the run, had 94 ms with
 the earlier build and 116 with the later. Those figures include up to 10 ms that the script then took to notice an answer. The turn costs the 75 ms of the one clock.
 The run with 30 nodes failed as it deleted its folder, before it had printed its figures. None of these runs was alternated with commit dd0c27e.
+
+On commit 730f4694e it ran once at each size with seven moves, on a shared machine of 32 cores at loads of 60 to 125. Each cell is the longest wait of the typical move and of the worst, in ms. No record failed, or was missed, repeated or late.
+
+| client | 12 nodes | 30 nodes | in an owner's freeze |
+| --- | --- | --- | --- |
+| a default producer | 22 and 204 | 45 and 78 | 1,694 and 1,851 |
+| one that turns during the run | 93 and 228 | 111 and 122 | 1,697 and 1,850 |
+| a consumer | 538 and 751 | 593 and 624 | 1,697 and 1,890 |
+
+The default producer meets the target of 100 ms in the typical move at both sizes. It doesn't turn in so short a run. When it does, which is once in five minutes, it pays about what the second row shows.
+
+## Moves every second in the build
+
+`ConstantMovesIT` has all seven supported clients with their defaults, as producers and as groups, but only connected directly. [A patch](patches/constant-moves-through-gateway.patch) adds each of them behind a gateway.
+It passed its one run. It isn't applied, since the machine had no room to repeat that.
 
 ## Other clients
 
@@ -137,5 +152,5 @@ kafka-python 2.1.1 and 2.3.0 wrote and read 4,500 records each through ten moves
 
 ## What comes next
 
-1. Time librdkafka on 30 nodes, and `stock-hot-split` with the later fixes to carriers. Try TLS, a saturating producer, many producers with one id, and an upgrade.
+1. Try TLS, a saturating producer, and many producers with one id.
 2. Find what the compilers take up at a cutover, and rehearse that too.

@@ -30,6 +30,6 @@ It still doesn't rise while a new destination reads the range again, which the p
 | Go by the source's log lines. | A copy that began again for ever would pass. |
 | **Leave out the time that the pace demands for the kept count.** | Chosen. It applies only to a destination of dd0c27e after a later build's count, and ends with a higher count or another destination. The copy can't be quicker than that, so 45 s of standing still fail as before. |
 
-The run's table history wasn't kept, so the new check couldn't judge that very run.
+The run's table history wasn't kept, so the new check couldn't judge that very run. The same seed passed on commit 730f4694e, but its history depends on timing, and may not have had this case.
 
 **Tests.** `PacedProgressTest`, whose case with deleted topics failed before the fix, and `RepeatedCopiesTest`, which tries a second on either side of each bound.
