@@ -152,8 +152,9 @@ A model that wrote none of the product read the existing tests that changed afte
 | `TransactionWire` | **Slightly more lenient.** A scripted write that is sent back with a retriable error is repeated twice at most, as clients do. The third answer is compared with Kafka's. So `KafkaOracleIT` would no longer notice a node that always sends a first write back once. |
 | `DirectProducer` | Stricter. Every second batch ends at its predecessor's timestamp, and the others still have later ones. |
 | `CompanyClients`, `LoginPort` | No check is gone, and certificates and passwords are new. Changes of allowed identities come twice as often, but only a third of them concern OAuth. |
-| `TransactionLink`, `TransactionalWriter` | Half of the older producers now connect directly, and some repeat a commit. No check is gone. |
+| `AbortInAMoveIT`, `RefusedAdditionTest` | They came after 80a350a, and went again with the mechanism that they tested. `TransactionLink` and `TransactionalWriter` are as they were. |
 | `MockProvider`, `ConsoleIT` | Stricter. The provider's keys begin with a byte order mark, and the console must name a token's wrong right. |
 | `ConsumerProtocolTest`, `RecordCutterTest`, `LoneNode`, `ScriptedCluster`, `FakeLogs` | They share a helper, follow a signature, or gain an option that is off. |
 | `lab/promises` | Stricter, by new checks and faults. Each planted fault is now judged in a forked process, and one that is missed or throws still fails the run. |
+| its planted faults | A planted loss now drops every copy of a record that was stored twice, since dropping one lost nothing. The runs with a real loss pass only if that very loss is found, which is stricter. `planted-history` no longer plants faults in its record too, but the other runs of that scenario do. |
 | `workloads/extra/storage-cost` | It measures, and has no limit. It now leaves two background threads out of a replay's reads, so its figures can't be compared with the earlier 5.0. [The new table](packing.md#reading-packs-from-the-disks) counts both commits in the new way. |
