@@ -161,3 +161,41 @@ Each run was made once with seed 1, at loads of 80 to 265, so no wait here measu
 **`clients-calm` allows no flaw, and kafka-python's producer with `acks=0` lost 39 records.** In the run's second second, at a load of 125, node 2 was silent for 1,015 ms and was evicted, though no fault had been played.
 The 39 were the first records of one partition, and were all sent in the two seconds after that. Node 2 then logged that it had refused an append with `acks=0`. So the run had a failover, after which such a loss is allowed,
 and no acknowledged record was touched. That the crowded machine caused the silence is likely, but isn't proved. The run and its rule weren't changed.
+
+## The last check of 730f4694e
+
+`lab/promises/run` was played once with seed 1, on the round's final code. The machine was shared, at loads of 100 to 385, and nodes were evicted for lack of CPU, besides the faults that were played. So no wait here measures speed.
+**No run lost, misplaced or changed an acknowledged record, and no idempotent producer repeated or reordered one. But the command failed, in the three runs that are marked.**
+
+| run | ring changes ordered | result |
+| --- | ---: | --- |
+| `planted-clients`, `planted-history` | 1, 6 | Each found the records that had really been deleted, one and five. |
+| `clients-calm` | 112 | **Failed.** Nodes were evicted 14 times without a fault, and producers without idempotence then fared as they may after one: they repeated, reordered or failed, and with `acks=0` lost records. |
+| `clients-faults`, `clients-overload` | 103, 170 | Every promise held, but **both failed** their test of the checker, as told below. |
+| `clients-memory`, `clients-gateway`, `clients-gateway-struck` | 53, 67, 129 | Held. |
+| `clients-relays` | 134 | Held, with at least 140,825 requests through relays. |
+| `clients-spares`, `clients-restarts` | 90, 85 | Held. |
+| `history-objects`, `history-ordinary`, `history-ordinary-objects` | 92, 42, 69 | Held. |
+| `logins` | 80 | Held. |
+| `members-three`, `members-five` | | Held. |
+| `history-size-limit`, `history-erasure` | | They hadn't ended when this was written, and have no verdict. |
+
+These were played beside it, once each. The `transactions` script is in [the patch](patches/independent-checks.patch).
+
+| run | result |
+| --- | --- |
+| `transactions seed=12 every=.3`, and `seed=13` with its default faults | Held. The first had 82 ring changes, and 169 transactions of librdkafka's, which aborts without flushing there. |
+| nine nodes, six of them spares, in a build that wants 3 owners; seed 2 | Held, through 78 ring changes and three lost machines. |
+| `clients every=0.3 seed=2` without faults | **Failed** as `clients-calm` did, after 19 evictions. |
+| `clients` on a build with `tail-is-not-read` | **That planted bug wasn't noticed.** It acts only where a destination replays the source's log, and whether this run's small ranges did wasn't looked into. |
+| `clients` on a build with `last-pass-does-not-seal` | **That planted bug was found,** by 18 rules. Eight stock producers lost acknowledged records, and so did Cleave's client. One of the 27 faults planted in that damaged record went unnoticed. |
+
+**A plant that planted nothing.** Three runs said that the checker had missed a planted loss. The plant took a partition's first record away, and in each of the three that record had been stored twice, so none was lost.
+It now takes every copy, and a second reader has accepted that. The three saved records were judged again, and the loss was found in each. The runs from `clients-gateway` on have the corrected plant.
+`planted-history` also couldn't plant its six faults, since its real loss takes away the read that they spoil. That showed that any finding let a `planted-*` run pass. It now takes the loss itself, which both runs' output has. That change to `run` hasn't been played.
+
+### What this doesn't show
+
+- **That moves alone cost producers without idempotence nothing on this commit.** Both runs that should show it had evictions. It held on the trial merge above, which has the same code for passing appends on. Play `ONLY=clients-calm` on an idle machine.
+- The older scripts for carriers' limits, families' retention and a rolling upgrade weren't played, for lack of time.
+- Power cuts, wrong clocks, slow disks, BookKeeper, quotas, real S3, and several gateways in a tier. No promised wait was checked, and of the bound on a split only that none stays open or is forgotten.

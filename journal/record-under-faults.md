@@ -79,6 +79,8 @@ The machine was needed for the build, so these have no verdict.
 
 ## What wasn't tried
 
+This list is of that time. [Later runs](independent-checks.md#relays-spare-nodes-and-gateways) cover the first three points, relays and spare nodes.
+
 - `lab/promises/run` has finished no real run. Its scenarios were played one by one, with options close to those in `runs.txt`, and the script itself with a stand-in for them.
 - So these lines of `runs.txt` have never ended, and may have faults of their own: both `planted-*`, `clients-memory`, `clients-gateway` and `history-erasure`. **Relief for short memory and erasure from packs are still untested.**
   `clients` and `history` have caught only losses that were planted in their records, and no real one.
