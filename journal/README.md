@@ -70,6 +70,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A machine that is slow but still heard keeps its partitions](bugs/slow-machine-keeps-its-partitions.md) | fixed |
 | [Sarama skipped records after a rejoin in its group's first seconds, or with a shared client](bugs/sarama-skips-after-early-rejoin.md) | partly fixed |
 | [In a tier of gateways, lists of groups hang or have each group twice](bugs/tier-breaks-group-lists.md) | partly fixed |
+| [A static member that closes during a failover can't come back for a session](bugs/static-member-waits-after-lost-leave.md) | open |
 | [Java's clients before 4.0 never move to another gateway](bugs/tier-strands-spring.md) | open |
 | [After a restore, one replaced disk kept ordinary topics from being read from their start](bugs/replaced-disk-blocks-restored-readers.md) | fixed |
 | [A client with a home node could get a high watermark of -1, or an old one](bugs/home-gives-no-high-watermark.md) | fixed |

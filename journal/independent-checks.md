@@ -178,15 +178,18 @@ and no acknowledged record was touched. That the crowded machine caused the sile
 | `history-objects`, `history-ordinary`, `history-ordinary-objects` | 92, 42, 69 | Held. |
 | `logins` | 80 | Held. |
 | `members-three`, `members-five` | | Held. |
-| `history-size-limit`, `history-erasure` | | They hadn't ended when this was written, and have no verdict. |
+| `history-erasure` | | Held. |
+| `history-size-limit` | | Held. |
 
-These were played beside it, once each. The `transactions` script is in [the patch](patches/independent-checks.patch).
+These were played beside it, once each. The `transactions` and `consumers` scripts are in [the patch](patches/independent-checks.patch).
 
 | run | result |
 | --- | --- |
 | `transactions seed=12 every=.3`, and `seed=13` with its default faults | Held. The first had 82 ring changes, and 169 transactions of librdkafka's, which aborts without flushing there. |
 | nine nodes, six of them spares, in a build that wants 3 owners; seed 2 | Held, through 78 ring changes and three lost machines. |
 | `clients every=0.3 seed=2` without faults | **Failed** as `clients-calm` did, after 19 evictions. |
+| `clients-calm` once more, at a load of about 50, to test that cause | No node was evicted, and nothing was lost, repeated, reordered, refused or rebalanced, through 72 ring changes and 4 million appends. The first run's failure stands. |
+| `consumers seed=2`, for the consumer protocol | **Failed:** [a static member couldn't come back](bugs/static-member-waits-after-lost-leave.md) after it had closed during a failover. Its other rules held. |
 | `clients` on a build with `tail-is-not-read` | **That planted bug wasn't noticed.** It acts only where a destination replays the source's log, and whether this run's small ranges did wasn't looked into. |
 | `clients` on a build with `last-pass-does-not-seal` | **That planted bug was found,** by 18 rules. Eight stock producers lost acknowledged records, and so did Cleave's client. One of the 27 faults planted in that damaged record went unnoticed. |
 
@@ -196,6 +199,6 @@ It now takes every copy, and a second reader has accepted that. The three saved 
 
 ### What this doesn't show
 
-- **That moves alone cost producers without idempotence nothing on this commit.** Both runs that should show it had evictions. It held on the trial merge above, which has the same code for passing appends on. Play `ONLY=clients-calm` on an idle machine.
+- That moves alone cost producers without idempotence nothing rests on one run of this commit, and one of the trial merge above. The other two had evictions.
 - The older scripts for carriers' limits, families' retention and a rolling upgrade weren't played, for lack of time.
 - Power cuts, wrong clocks, slow disks, BookKeeper, quotas, real S3, and several gateways in a tier. No promised wait was checked, and of the bound on a split only that none stays open or is forgotten.
