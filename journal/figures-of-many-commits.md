@@ -182,3 +182,7 @@ Everything else on this page uses the built-in engine. The two engines were time
 | What does security cost? | It cost 14% more CPU, and 0.3 ms at the median. | 0.1.0 |
 | How fast is one topic replayed? | At 62,000 records a second, in one run, against a goal of 50,000. **The goal may be missed** on the other kind of machine that we used. | 0.1.0 |
 | What happens under overload? | With 500,000 appends a second for 4 s and a paused node, latency rose to 2.4 s, and no node used more than 911 MiB. | 0.1.0 |
+
+## Shortened runs shortly before 80a350a
+
+These weren't timed again in time for [the last table](final-timings.md). `stock-split`'s worst second was 29 and 31 ms, against a limit of 20. `large-nodes`' longest wait was 557 ms, against 700. `slow-owner` [has run only on a crowded machine](hop-less.md#slow-owner-to-its-end).

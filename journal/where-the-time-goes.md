@@ -75,7 +75,11 @@ That this choice caused the waits is inferred, and three runs are too few to giv
 
 So nine tenths were served 12 s after the processes' start, and the other 13 s went on the last tenth, the backlog and seconds that stayed over the limit. The compilers took 32 cores on average over the whole run, against 7 without a restart.
 
-RAMP
+### The ramp
+
+`kestrel-ramp-50.yaml` ran once on 730f469, up to 1.2 million appends a second, and kept every promise. Its longest wait was **2.8 s** (the target is 1), where dd0c27e's had been 32 s on other machines. No node was evicted, and the servers took 56 cores over the run.
+The worst seconds, with a p99 of 1.7 s, came at the top of the ramp. One piece had 28,000 appends a second on a machine whose threads waited to be run, and its move paused for 0.7 s.
+
 ## Without the spares that a burst called up
 
 **The question.** Writing the topics' history called up to 28 spares up, which then had to be filled. Do the background moves end without that? And what gives way first in `dense.yaml`, and at four times its load?
